@@ -12,8 +12,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
 use liveshard_model::{
-    CollectionId, ContentHash, Error, MapVersion, NodeId, Result, ShardId, ShardKey, SnapshotId,
-    VectorName,
+    CollectionId, ContentHash, Error, GlobalShardId, MapVersion, NodeId, Result, ShardId,
+    SnapshotId, VectorName,
 };
 use liveshard_runtime::{Backoff, Runtime};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
@@ -45,7 +45,7 @@ pub struct Repository {
     pub(crate) transport: Transport,
     pub(crate) cluster: Cluster,
     options: BackupOptions,
-    seeds: Arc<Mutex<BTreeMap<ShardKey, Weak<SnapshotContents>>>>,
+    seeds: Arc<Mutex<BTreeMap<GlobalShardId, Weak<SnapshotContents>>>>,
     failures: Option<Arc<Mutex<HolderFailures>>>,
 }
 
@@ -99,11 +99,11 @@ impl Repository {
         })
     }
 
-    /// Installs of `shard_key` on this node use `contents` until its last reference is dropped.
-    pub fn offer_seed(&self, shard_key: ShardKey, contents: &Arc<SnapshotContents>) {
+    /// Installs of `global_shard_id` on this node use `contents` until its last reference is dropped.
+    pub fn offer_seed(&self, global_shard_id: GlobalShardId, contents: &Arc<SnapshotContents>) {
         let mut seeds = self.seeds.lock();
         seeds.retain(|_, seed| seed.strong_count() > 0);
-        seeds.insert(shard_key, Arc::downgrade(contents));
+        seeds.insert(global_shard_id, Arc::downgrade(contents));
     }
 
     pub async fn open_contents(&self, contents: &SnapshotContents) -> Result<SnapshotReader> {
@@ -347,12 +347,15 @@ impl Repository {
         result?
     }
 
-    async fn find_latest_backup(&self, shard_key: ShardKey) -> Result<Option<SnapshotContents>> {
+    async fn find_latest_backup(
+        &self,
+        global_shard_id: GlobalShardId,
+    ) -> Result<Option<SnapshotContents>> {
         let (cluster_id, collection) = {
             let map = self.cluster.load_map();
             (
                 map.cluster_id,
-                map.collections.get(&shard_key.collection_id).cloned(),
+                map.collections.get(&global_shard_id.collection_id).cloned(),
             )
         };
         let Some(collection) = collection.filter(|_| self.options.rebuilds_from_backup) else {
@@ -393,15 +396,22 @@ impl SnapshotSources for Repository {
         Ok(SnapshotIndex::from_bytes(&contents.index)?.collection_id)
     }
 
-    async fn find_seed(&self, shard_key: ShardKey) -> Result<Option<ShardSnapshot>> {
-        let offered = self.seeds.lock().get(&shard_key).and_then(Weak::upgrade);
+    async fn find_seed(&self, global_shard_id: GlobalShardId) -> Result<Option<ShardSnapshot>> {
+        let offered = self
+            .seeds
+            .lock()
+            .get(&global_shard_id)
+            .and_then(Weak::upgrade);
         let contents = match offered {
             Some(contents) => Some(contents),
-            None => self.find_latest_backup(shard_key).await?.map(Arc::new),
+            None => self
+                .find_latest_backup(global_shard_id)
+                .await?
+                .map(Arc::new),
         };
         match contents {
             Some(contents) => self
-                .open_shard(&contents, shard_key.shard_id)
+                .open_shard(&contents, global_shard_id.shard_id)
                 .await
                 .map(Some),
             None => Ok(None),

@@ -34,7 +34,7 @@ impl Cluster {
             )));
         }
         // A committed join completes without a quorum, because restarted voters may wait for the
-        // new member's stamp verdict before they form one (G8).
+        // new member's watermark response before they form one (G8).
         if map.find_node_by_token(join.join_token).is_some() {
             return Ok(map);
         }

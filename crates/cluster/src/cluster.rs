@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey};
+use liveshard_model::{Error, GlobalShardId, MapVersion, NodeId, Result};
 use liveshard_replication::Replication;
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, ShardMap, WorkingReplicas, check_size_limits};
@@ -13,14 +13,14 @@ use tokio::{
 
 use crate::{
     Membership, ReplicaReport,
-    fences::StopProgress,
-    forgotten_voters::CurrentMap,
     identity::Predecessor,
     lost_nodes::RemovalRequests,
     majority_probes::run_majority_probes,
     map_store::wait_for_map,
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
     reports,
+    restrictions::StopProgress,
+    unknown_voters::CurrentMap,
 };
 
 /// One per node. Clones are cheap and share all state.
@@ -71,10 +71,10 @@ impl Cluster {
             .spawn_task(cluster.clone().reclaim_outdated_files())
             .detach();
         runtime
-            .spawn_task(cluster.clone().search_for_forgotten_members())
+            .spawn_task(cluster.clone().search_for_unknown_members())
             .detach();
         runtime
-            .spawn_task(cluster.clone().maintain_fences())
+            .spawn_task(cluster.clone().maintain_restrictions())
             .detach();
         runtime
             .spawn_task(cluster.clone().resume_announced_removals())
@@ -240,7 +240,7 @@ impl Cluster {
     /// seconds and must not block.
     pub fn set_report_source(
         &self,
-        describe_replicas: impl Fn() -> BTreeMap<ShardKey, ReplicaReport> + Send + Sync + 'static,
+        describe_replicas: impl Fn() -> BTreeMap<GlobalShardId, ReplicaReport> + Send + Sync + 'static,
     ) {
         let Membership {
             runtime, transport, ..
@@ -274,7 +274,7 @@ impl Cluster {
                             ));
                         }
                     }
-                    () = self.client.replication.wait_until_found_behind() => {}
+                    () = self.client.replication.wait_for_rollback_detection() => {}
                     message = self.maintain_location() => return Err(message),
                     predecessor = self.resolve_conflicts() => return Ok(predecessor),
         }

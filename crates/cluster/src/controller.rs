@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use liveshard_model::{MapVersion, NodeId, ShardHealth, ShardKey, TransferId};
+use liveshard_model::{GlobalShardId, MapVersion, NodeId, ShardHealth, TransferId};
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Command, NodeState, Observations, Planner, ShardMap};
 use parking_lot::Mutex;
@@ -121,7 +121,7 @@ struct Controller<'a> {
     racks: BTreeMap<NodeId, String>,
     /// The time of the latest change of `racks` or plan of a rack repair.
     rack_check_time: Instant,
-    failures: BTreeMap<(ShardKey, NodeId), TargetFailures>,
+    failures: BTreeMap<(GlobalShardId, NodeId), TargetFailures>,
     crash_loops: CrashLoopDetector,
     /// Since when the shard of each running transfer has been unavailable.
     outage_times: BTreeMap<TransferId, Instant>,
@@ -272,13 +272,14 @@ impl<'a> Controller<'a> {
     fn record_failures(&mut self, map: &Arc<ShardMap>) {
         let previous_map = std::mem::replace(&mut self.previous_map, map.clone());
         for transfer in previous_map.iter_transfers() {
-            let (Some(added), Some(shard)) = (transfer.added, map.get_shard(transfer.shard_key))
+            let (Some(added), Some(shard)) =
+                (transfer.added, map.get_shard(transfer.global_shard_id))
             else {
                 continue;
             };
             if shard.replicas.contains(&added) {
                 self.failures
-                    .retain(|(shard_key, _), _| *shard_key != shard.key);
+                    .retain(|(global_shard_id, _), _| *global_shard_id != shard.key);
             } else if shard.find_member(added.node_id) != Some(added) {
                 let key = (shard.key, added.node_id);
                 let previous_count = self
@@ -293,8 +294,8 @@ impl<'a> Controller<'a> {
                 self.failures.insert(key, failures);
             }
         }
-        self.failures.retain(|(shard_key, node_id), _| {
-            map.get_shard(*shard_key).is_some() && map.nodes.contains_key(node_id)
+        self.failures.retain(|(global_shard_id, node_id), _| {
+            map.get_shard(*global_shard_id).is_some() && map.nodes.contains_key(node_id)
         });
     }
 }

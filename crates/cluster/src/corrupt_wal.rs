@@ -8,17 +8,17 @@ use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap};
 
 use crate::{
-    Membership, forgotten_voters::AwaitedPeer, lost_nodes::is_removal_committed,
-    redundancy::Redundancy,
+    Membership, lost_nodes::is_removal_committed, redundancy::Redundancy,
+    unknown_voters::AwaitedPeer,
 };
 
 /// A waiting node answers heartbeats, which defers the rebuild of its replicas on other nodes.
 const EVIDENCE_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(30));
 
 /// Why the node keeps its id.
-struct Objection {
+struct RejoinError {
     advice: String,
-    /// Whether a newer map or a starting peer may remove the objection.
+    /// Whether a newer map or a starting peer may remove the error.
     is_temporary: bool,
 }
 
@@ -27,11 +27,9 @@ impl Membership {
     /// its text tells the operator how to proceed. `is_forced` accepts the loss of a majority.
     pub async fn abandon_corrupt_wal(&self, cause: &str, is_forced: bool) -> Result<()> {
         tracing::error!(cause, "the WAL is corrupt");
-        let check = EVIDENCE_BACKOFF.retry_operation(
-            || self.check_rejoin(is_forced),
-            |objection| objection.is_temporary,
-        );
-        if let Err(Objection { advice, .. }) = check.await {
+        let check = EVIDENCE_BACKOFF
+            .retry_operation(|| self.check_rejoin(is_forced), |error| error.is_temporary);
+        if let Err(RejoinError { advice, .. }) = check.await {
             return Err(Error::Internal(format!(
                 "The WAL of peer {} is corrupt: {cause}. {advice}. Do not delete files in wal/: the \
                  peer would forget acknowledged writes",
@@ -42,12 +40,12 @@ impl Membership {
         Ok(())
     }
 
-    async fn check_rejoin(&self, is_forced: bool) -> Result<(), Objection> {
+    async fn check_rejoin(&self, is_forced: bool) -> Result<(), RejoinError> {
         // This node runs no replica, so a read also proves that the metadata group does not need it.
         let is_map_current = self.refresh_map_from_voters().await;
         let map = self.load_map();
         if let Some(subject) = self.find_only_copy(&map) {
-            return Err(Objection {
+            return Err(RejoinError {
                 advice: format!(
                     "This peer has the only copy of {subject}, so it cannot be rebuilt from other \
                      peers. Start with --salvage-corrupt-wal to keep the writes that precede the \
@@ -76,7 +74,7 @@ impl Membership {
             let reason = format!("The intact, running replicas of {shard} are no majority");
             (reason, true)
         };
-        Err(Objection {
+        Err(RejoinError {
             advice: format!(
                 "{reason}. If other peers are down, start them first. To join as a new peer anyway, \
                  start with --rejoin-if-wal-corrupt; a group without a majority then needs \

@@ -81,7 +81,7 @@ impl Cluster {
             }
         }
         let queued = (map.queued_transfers.iter())
-            .filter(|(_, request)| request.shard_key.collection_id == collection.id);
+            .filter(|(_, request)| request.global_shard_id.collection_id == collection.id);
         transfers
             .extend(queued.filter_map(|(&id, request)| describe_transfer(id, request, "queued")));
         CollectionClusterInfo {
@@ -101,7 +101,7 @@ fn describe_transfer(
     let (from_node_id, to_node_id) = request.get_endpoints()?;
     Some(TransferInfo {
         transfer_id,
-        shard_id: request.shard_key.shard_id,
+        shard_id: request.global_shard_id.shard_id,
         from_node_id,
         to_node_id,
         is_move: request.removed_node_id.is_some(),

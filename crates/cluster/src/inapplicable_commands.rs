@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
-use liveshard_model::{MapVersion, NodeId, ReplicaId, ShardKey};
+use liveshard_model::{GlobalShardId, MapVersion, NodeId, ReplicaId};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap};
 use tokio::time::sleep;
@@ -33,7 +33,7 @@ pub(crate) fn are_forks_compatible(map: &ShardMap, other_map: &ShardMap) -> bool
             .all(|(id, owner)| other_owners.get(id).is_none_or(|other| other == owner))
 }
 
-fn collect_replica_owners(map: &ShardMap) -> BTreeMap<ReplicaId, (ShardKey, NodeId)> {
+fn collect_replica_owners(map: &ShardMap) -> BTreeMap<ReplicaId, (GlobalShardId, NodeId)> {
     BTreeMap::from_iter(map.iter_shards().flat_map(|shard| {
         (shard.iter_members()).map(|member| (member.replica_id, (shard.key, member.node_id)))
     }))
@@ -60,7 +60,7 @@ impl Cluster {
                     tracing::error!(
                         "the shard map of this node has forked from that of its cluster"
                     );
-                    return self.client.replication.mark_as_behind();
+                    return self.client.replication.mark_as_rolled_back();
                 }
             }
         };

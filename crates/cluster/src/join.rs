@@ -221,9 +221,9 @@ impl Joiner {
             })
             .collect();
 
-        let (mut objections, mut has_other_peer) = (Vec::new(), false);
+        let (mut reasons, mut has_other_peer) = (Vec::new(), false);
         while let Some((response, address)) = responses.next().await {
-            let objection = match response {
+            let reason = match response {
                 Some(ProbeResponse::Member { announcement, .. }) => {
                     if (self.intent.predecessor.iter())
                         .all(|old| old.cluster_id == announcement.cluster_id)
@@ -255,13 +255,13 @@ impl Joiner {
                 Some(ProbeResponse::Joining) => "is joining a cluster",
                 None => "does not answer",
             };
-            objections.push(format!("Peer {address} {objection}"));
+            reasons.push(format!("Peer {address} {reason}"));
         }
-        if objections.is_empty() && self.member_addresses.lock().is_empty() {
+        if reasons.is_empty() && self.member_addresses.lock().is_empty() {
             return Ok(RoundOutcome::NoCluster { has_other_peer });
         }
-        objections.push("No cluster member is reachable".into());
-        Err(Error::Unavailable(objections.join(". ")))
+        reasons.push("No cluster member is reachable".into());
+        Err(Error::Unavailable(reasons.join(". ")))
     }
 
     async fn request_join(&self, address: &str, member: &Announcement) -> Result<Arc<ShardMap>> {

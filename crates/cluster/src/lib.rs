@@ -18,8 +18,6 @@ mod descriptions;
 mod discovery;
 mod distribution;
 mod duplicates;
-mod fences;
-mod forgotten_voters;
 mod identity;
 mod inapplicable_commands;
 mod init;
@@ -43,7 +41,9 @@ mod rejoin;
 mod removal_markers;
 mod removals;
 mod reports;
+mod restrictions;
 mod stopped_upgrade;
+mod unknown_voters;
 mod upgrade;
 
 pub use cluster::{Cluster, Exit};

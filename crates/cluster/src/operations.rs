@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{
-    CreateCollection, Error, MapVersion, NodeId, Result, ShardKey, ShardOperation,
+    CreateCollection, Error, GlobalShardId, MapVersion, NodeId, Result, ShardOperation,
 };
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{
@@ -87,10 +87,17 @@ impl Cluster {
 
     /// Validates `operation` against liveness and disk space, and commits it. A transfer over the
     /// per-node limit stays queued. A drop copies no data, so the call also waits for it to end.
-    pub async fn change_shard(&self, shard_key: ShardKey, operation: ShardOperation) -> Result<()> {
+    pub async fn change_shard(
+        &self,
+        global_shard_id: GlobalShardId,
+        operation: ShardOperation,
+    ) -> Result<()> {
         let deadline = Instant::now() + METADATA_TIMEOUT / 2;
         let mut backoff = Backoff::for_foreground();
-        while let Err(error) = self.submit_shard_operation(shard_key, operation).await {
+        while let Err(error) = self
+            .submit_shard_operation(global_shard_id, operation)
+            .await
+        {
             match (&error, operation) {
                 // The replicas are counted again after another transfer, or after their start.
                 (Error::Unavailable(_), ShardOperation::DropSurplusReplica { .. })
@@ -104,7 +111,7 @@ impl Cluster {
         match operation {
             ShardOperation::DropReplica { node_id }
             | ShardOperation::DropSurplusReplica { node_id, .. } => {
-                self.wait_for_drop(shard_key, node_id).await
+                self.wait_for_drop(global_shard_id, node_id).await
             }
             _ => Ok(()),
         }
@@ -112,12 +119,12 @@ impl Cluster {
 
     async fn submit_shard_operation(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         operation: ShardOperation,
     ) -> Result<MapVersion> {
         let map = self.prepare_planning().await?;
         let holder_ids =
-            (map.get_shard(shard_key).into_iter()).flat_map(|shard| shard.list_node_ids());
+            (map.get_shard(global_shard_id).into_iter()).flat_map(|shard| shard.list_node_ids());
         let reporting_ids = match operation {
             ShardOperation::Move { to_node_id, .. }
             | ShardOperation::Replicate { to_node_id, .. } => {
@@ -130,7 +137,7 @@ impl Cluster {
         };
         let reports = collect_reports(&self.membership, reporting_ids).await;
         let command = self.run_planner(&map, reports, |planner| {
-            planner.plan_operation(shard_key, operation)
+            planner.plan_operation(global_shard_id, operation)
         })?;
         self.submit_command(command).await
     }
@@ -142,13 +149,13 @@ impl Cluster {
         reports.free_byte_counts.into_iter().collect()
     }
 
-    async fn wait_for_drop(&self, shard_key: ShardKey, node_id: NodeId) -> Result<()> {
+    async fn wait_for_drop(&self, global_shard_id: GlobalShardId, node_id: NodeId) -> Result<()> {
         let description = format!(
             "The drop of the replica of shard {} on peer {node_id}",
-            shard_key.shard_id
+            global_shard_id.shard_id
         );
         let decided = self.wait_for_map(|map| {
-            (map.iter_undecided_transfers(shard_key))
+            (map.iter_undecided_transfers(global_shard_id))
                 .all(|(_, request)| request.removed_node_id != Some(node_id))
         });
         let map = timeout(METADATA_TIMEOUT, decided).await.map_err(|_| {
@@ -157,11 +164,11 @@ impl Cluster {
                  {METADATA_TIMEOUT:?}. It stays listed in `liveshard transfers` until it ends"
             ))
         })?;
-        if let Some(shard) = map.get_shard(shard_key)
+        if let Some(shard) = map.get_shard(global_shard_id)
             && shard.find_replica(node_id).is_some()
         {
             let request = TransferRequest {
-                shard_key,
+                global_shard_id,
                 added_node_id: None,
                 removed_node_id: Some(node_id),
                 source_node_id: None,
@@ -178,7 +185,8 @@ impl Cluster {
         }
         // The outcome is committed. The wait only lets a following request find the shard idle.
         let retired = self.wait_for_map(|map| {
-            (map.get_shard(shard_key)).is_none_or(|shard| shard.find_member(node_id).is_none())
+            (map.get_shard(global_shard_id))
+                .is_none_or(|shard| shard.find_member(node_id).is_none())
         });
         let _ = timeout(METADATA_TIMEOUT / 4, retired).await;
         Ok(())

@@ -149,9 +149,11 @@ impl OutdatedFiles<'_> {
                 });
                 match origin.filter(|origin| map.proves_redundancy(origin, is_only_voter)) {
                     None => kept_paths.push(path),
-                    Some(origin) if map.lacks_majority(origin.shard_key, self.is_reachable) => {
+                    Some(origin)
+                        if map.lacks_majority(origin.global_shard_id, self.is_reachable) =>
+                    {
                         let message =
-                            format!("shard {} has no reachable majority", origin.shard_key);
+                            format!("shard {} has no reachable majority", origin.global_shard_id);
                         return Err(io::Error::other(message));
                     }
                     Some(_) => runtime.get_reclaimer().move_to_trash(&path).await?,

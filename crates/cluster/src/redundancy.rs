@@ -11,8 +11,8 @@ use liveshard_shard_map::{Observations, Replica, Shard, ShardMap, WorkingReplica
 use crate::{
     Membership,
     discovery::{Probe, ProbeResponse, probe_address},
-    forgotten_voters::AwaitedPeer,
     reports::collect_reports,
+    unknown_voters::AwaitedPeer,
 };
 
 /// The state of the replicas on the reachable nodes.

@@ -53,8 +53,8 @@ impl<'a> RemovalRisks<'a> {
     }
 
     /// Returns why only a recovery may remove `node_id`, or `None` if its removal is safe.
-    pub fn find_objection(&self, node_id: NodeId) -> Option<String> {
-        let data_objection = match self.redundancy.find_dependent_shard(node_id) {
+    pub fn describe_removal_risk(&self, node_id: NodeId) -> Option<String> {
+        let data_risk = match self.redundancy.find_dependent_shard(node_id) {
             Some(shard) => Some(format!(
                 "{shard} has no intact majority without peer {node_id}, which may have the only \
                  copy of acknowledged writes"
@@ -68,28 +68,28 @@ impl<'a> RemovalRisks<'a> {
                 })
             }
         };
-        let majority_objection = (!self.has_node_majority).then(|| {
+        let majority_risk = (!self.has_node_majority).then(|| {
             format!(
                 "{NO_MAJORITY_REASON}, so unreachable peers that still run would serve outdated \
                  data, and acknowledge writes that are then lost"
             )
         });
-        let mut objections = data_objection.into_iter().chain(majority_objection);
-        Some(objections.join("; ")).filter(|text| !text.is_empty() && self.map.is_staying(node_id))
+        let mut reasons = data_risk.into_iter().chain(majority_risk);
+        Some(reasons.join("; ")).filter(|text| !text.is_empty() && self.map.is_staying(node_id))
     }
 
     /// Returns the command that accepts the removal of `node_id`.
     pub fn choose_remedy(&self, node_id: NodeId) -> Remedy {
         let risk = format!("Peer {node_id} can return only with an empty data directory");
-        match self.find_objection(node_id) {
+        match self.describe_removal_risk(node_id) {
             None => Remedy {
                 command: format!("liveshard remove {node_id} --force"),
                 risk,
             },
-            Some(objection) => Remedy {
+            Some(reason) => Remedy {
                 command: format!("liveshard recover without-peer {node_id}"),
                 risk: format!(
-                    "With --accept-data-loss, it removes the peer although {objection}. {risk}"
+                    "With --accept-data-loss, it removes the peer although {reason}. {risk}"
                 ),
             },
         }
@@ -157,13 +157,13 @@ impl Cluster {
                 "Peer {node_id} is running. Drain it, or stop it before the recovery"
             )));
         }
-        let Some(objection) = risks.find_objection(node_id) else {
+        let Some(reason) = risks.describe_removal_risk(node_id) else {
             return Err(Error::InvalidInput(format!(
                 "The removal of peer {node_id} needs no recovery. Run `{}`",
                 risks.choose_remedy(node_id).command
             )));
         };
-        let effects = format!("permanently removes peer {node_id}, although {objection}");
+        let effects = format!("permanently removes peer {node_id}, although {reason}");
         if !accepts_data_loss {
             return Err(Error::from_unaccepted_data_loss(&effects));
         }
@@ -178,9 +178,9 @@ impl Cluster {
             let has_quorum = self.membership.refresh_map_from_voters().await;
             let map = self.load_map();
             let risks = RemovalRisks::collect_evidence(&self.membership, &map, has_quorum).await;
-            if let Some(objection) = risks.find_objection(node_id) {
+            if let Some(reason) = risks.describe_removal_risk(node_id) {
                 return Err(Error::InvalidInput(format!(
-                    "Cannot remove peer {node_id}: {objection}. Start or reconnect the unreachable \
+                    "Cannot remove peer {node_id}: {reason}. Start or reconnect the unreachable \
                      peers, and let repairs end. If the peers are lost, make sure that they are \
                      stopped, and run `{}`",
                     risks.choose_remedy(node_id).command

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{NodeId, ReplicaCondition, ShardKey, compute_reserve_bytes};
+use liveshard_model::{GlobalShardId, NodeId, ReplicaCondition, compute_reserve_bytes};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::Observations;
 use liveshard_transport::{Rpc, TrafficClass, Transport};
@@ -23,7 +23,7 @@ pub struct ReplicaReport {
 #[derive(Serialize, Deserialize)]
 struct NodeReport {
     free_byte_count: u64,
-    replicas: BTreeMap<ShardKey, ReplicaReport>,
+    replicas: BTreeMap<GlobalShardId, ReplicaReport>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,7 +38,7 @@ impl Rpc for FetchReport {
 pub(crate) fn register_handler(
     runtime: &Runtime,
     transport: &Transport,
-    describe_replicas: impl Fn() -> BTreeMap<ShardKey, ReplicaReport> + Send + Sync + 'static,
+    describe_replicas: impl Fn() -> BTreeMap<GlobalShardId, ReplicaReport> + Send + Sync + 'static,
 ) {
     let disk = runtime.get_disk().clone();
     transport.register_handler(move |_, FetchReport| {
@@ -89,9 +89,12 @@ pub(crate) async fn collect_reports(
         observations
             .free_byte_counts
             .insert(node_id, report.free_byte_count);
-        for (shard_key, replica) in report.replicas {
-            conditions.insert(shard_key, replica.condition);
-            let largest = observations.shard_byte_counts.entry(shard_key).or_default();
+        for (global_shard_id, replica) in report.replicas {
+            conditions.insert(global_shard_id, replica.condition);
+            let largest = observations
+                .shard_byte_counts
+                .entry(global_shard_id)
+                .or_default();
             *largest = replica.size_bytes.max(*largest);
         }
     }

@@ -191,8 +191,8 @@ fn describe_node(node: &liveshard_shard_map::Node, is_reachable: bool) -> Subjec
 }
 
 fn describe_transfer(map: &ShardMap, transfer: &Transfer) -> SubjectState {
-    let (id, shard_id) = (transfer.id, transfer.shard_key.shard_id);
-    let name = &map.collections[&transfer.shard_key.collection_id].name;
+    let (id, shard_id) = (transfer.id, transfer.global_shard_id.shard_id);
+    let name = &map.collections[&transfer.global_shard_id.collection_id].name;
     let mut message = format!("transfer {id} of {} shard {shard_id}", quote_name(name));
     for (direction, replica) in [("from", transfer.removed), ("to", transfer.added)] {
         if let Some(replica) = replica {

@@ -13,11 +13,12 @@ use uuid::Uuid;
 
 use crate::{
     Condition, ExactNumber, Filter, GeoPoint, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER,
-    MatchValue, Pacer, PathStep, Payload, PointId, Predicate, Range, TextMode, TextParams,
-    Tokenizer, json_path::parse_elements, pacing::run_steps, parse_datetime, parse_datetime_v1,
+    MatchValue, PathStep, Payload, PointId, Predicate, Range, TextMode, TextParams, Tokenizer,
+    YieldBudget, json_path::parse_elements, parse_datetime, parse_datetime_v1,
+    yield_budget::run_steps,
 };
 
-/// The cost of a condition for a [`Pacer`], besides that of the values that it reads.
+/// The cost of a condition for a [`YieldBudget`], besides that of the values that it reads.
 const CONDITION_COST: usize = 32;
 
 /// The point that a filter tests.
@@ -157,17 +158,20 @@ impl Filter {
 
     /// Like [`Self::matches_point`], for either form of a payload.
     pub fn matches_input(&self, input: FilterInput) -> bool {
-        let pacer = &mut Pacer::default();
-        let Ok(is_match) = run_steps(
-            self.evaluate_point(input, pacer),
-            || Ok::<_, Infallible>(()),
-        );
+        let yield_budget = &mut YieldBudget::default();
+        let Ok(is_match) = run_steps(self.evaluate_point(input, yield_budget), || {
+            Ok::<_, Infallible>(())
+        });
         is_match
     }
 
     /// Returns whether `input` matches. The cost is the product of the sizes of the filter and the
-    /// payload, which can be minutes, so the evaluation yields through `pacer`.
-    pub async fn evaluate_point(&self, input: FilterInput<'_>, pacer: &mut Pacer) -> bool {
+    /// payload, which can be minutes, so the evaluation yields through `yield_budget`.
+    pub async fn evaluate_point(
+        &self,
+        input: FilterInput<'_>,
+        yield_budget: &mut YieldBudget,
+    ) -> bool {
         let (optional_conditions, min_count) = match &self.min_should {
             Some(clause) => (&clause.conditions[..], clause.min_count),
             None => (&[][..], 0),
@@ -184,7 +188,7 @@ impl Filter {
                 if conditions.len() < missing_count {
                     return false;
                 }
-                let is_match = conditions[0].evaluate_point(input, pacer).await;
+                let is_match = conditions[0].evaluate_point(input, yield_budget).await;
                 missing_count -= usize::from(is_match == expected);
                 conditions = &conditions[1..];
             }
@@ -195,9 +199,9 @@ impl Filter {
     fn evaluate_recursively<'a>(
         &'a self,
         input: FilterInput<'a>,
-        pacer: &'a mut Pacer,
+        yield_budget: &'a mut YieldBudget,
     ) -> BoxFuture<'a, bool> {
-        Box::pin(self.evaluate_point(input, pacer))
+        Box::pin(self.evaluate_point(input, yield_budget))
     }
 
     /// The number of conditions, ids, match values, words and vertices, which determines the cost
@@ -280,20 +284,20 @@ pub fn extend_nested_prefix(prefix: &[PathStep], key: &JsonPath) -> Vec<PathStep
 }
 
 impl Condition {
-    async fn evaluate_point(&self, input: FilterInput<'_>, pacer: &mut Pacer) -> bool {
+    async fn evaluate_point(&self, input: FilterInput<'_>, yield_budget: &mut YieldBudget) -> bool {
         let scanned_bytes = match self {
             Self::Field { .. } | Self::Nested { .. } => input.payload_bytes,
             _ => 0,
         };
-        pacer.add_cost(CONDITION_COST + scanned_bytes).await;
+        yield_budget.add_cost(CONDITION_COST + scanned_bytes).await;
         match self {
             Self::Field { key, predicate } => match input.payload {
                 FilterPayload::Tree(object) => {
                     let values = key.find_values(object);
-                    (predicate.evaluate_values(iterate_tree_values(&values), pacer)).await
+                    (predicate.evaluate_values(iterate_tree_values(&values), yield_budget)).await
                 }
                 FilterPayload::Text(text) => {
-                    (predicate.evaluate_values(iterate_text_values(key, text), pacer)).await
+                    (predicate.evaluate_values(iterate_text_values(key, text), yield_budget)).await
                 }
             },
             Self::HasId(ids) => ids.contains(&input.id),
@@ -310,13 +314,13 @@ impl Condition {
                         payload_bytes,
                         ..input
                     };
-                    if filter.evaluate_recursively(input, pacer).await {
+                    if filter.evaluate_recursively(input, yield_budget).await {
                         return true;
                     }
                 }
                 false
             }
-            Self::Filter(filter) => filter.evaluate_recursively(input, pacer).await,
+            Self::Filter(filter) => filter.evaluate_recursively(input, yield_budget).await,
         }
     }
 }
@@ -326,7 +330,7 @@ impl Predicate {
     async fn evaluate_values<E: Borrow<Value>>(
         &self,
         values: impl Iterator<Item = Option<impl Iterator<Item = E>>>,
-        pacer: &mut Pacer,
+        yield_budget: &mut YieldBudget,
     ) -> bool {
         let is_uuid = matches!(self, Self::MatchAnyUuid(_) | Self::MatchExceptUuid(_));
         let contains_value = |operands: &BTreeSet<_>, element: &Value| {
@@ -350,7 +354,7 @@ impl Predicate {
                 })
             }
             Self::MatchText { text, params, mode } => {
-                pacer.add_cost(text.len()).await;
+                yield_budget.add_cost(text.len()).await;
                 matches_text(*params, *mode, text, values.flatten().flatten())
             }
             Self::MatchPrefix(prefix) => has_element(values, |element| {
@@ -368,7 +372,7 @@ impl Predicate {
                 for point in Vec::from_iter(
                     elements.filter_map(|element| GeoPoint::from_json(element.borrow())),
                 ) {
-                    pacer.add_cost(area.count_vertices()).await;
+                    yield_budget.add_cost(area.count_vertices()).await;
                     if area.contains_point(point) {
                         return true;
                     }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use serde_json::Value;
 
 use crate::{
-    Error, Filter, FilterInput, FilterPayload, GeoPoint, JsonObject, JsonPath, Pacer, Record,
-    Result, flatten_values, pacing::run_steps, parse_datetime,
+    Error, Filter, FilterInput, FilterPayload, GeoPoint, JsonObject, JsonPath, Record, Result,
+    YieldBudget, flatten_values, parse_datetime, yield_budget::run_steps,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -189,9 +189,12 @@ impl Evaluation<'_> {
                     payload_bytes: self.payload_bytes,
                     has_vector: &has_vector,
                 };
-                let pacer = &mut Pacer::default();
-                run_steps(filter.evaluate_point(input, pacer), self.check_cancellation)
-                    .map(f64::from)
+                let yield_budget = &mut YieldBudget::default();
+                run_steps(
+                    filter.evaluate_point(input, yield_budget),
+                    self.check_cancellation,
+                )
+                .map(f64::from)
             }
             Expression::Operation(operator, operands) => {
                 self.evaluate_operation(*operator, operands)

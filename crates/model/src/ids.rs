@@ -55,12 +55,12 @@ define_id!(
 
 /// A shard, identified across collections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ShardKey {
+pub struct GlobalShardId {
     pub collection_id: CollectionId,
     pub shard_id: ShardId,
 }
 
-impl fmt::Display for ShardKey {
+impl fmt::Display for GlobalShardId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}/{}", self.collection_id, self.shard_id)
     }

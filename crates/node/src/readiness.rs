@@ -7,7 +7,9 @@ use std::{
 };
 
 use liveshard_cluster::{Cluster, ConflictEffect};
-use liveshard_model::{ClusterVersion, ReplicaId, ShardHealth, ShardKey, SpaceLevel, TransferId};
+use liveshard_model::{
+    ClusterVersion, GlobalShardId, ReplicaId, ShardHealth, SpaceLevel, TransferId,
+};
 use liveshard_replication::Replication;
 use liveshard_routing::{get_codebook, get_local_replica};
 use liveshard_shard_map::{Planner, Replica, Shard};
@@ -132,9 +134,9 @@ async fn check_rebuilds(
         .iter_shards()
         .filter(|shard| has_predecessor(&shard.replicas))
         .filter(|shard| attempts.record_transfer(shard) <= MAX_REBUILD_ATTEMPT_COUNT);
-    let shard_keys = Vec::from_iter(shards.map(|shard| shard.key));
+    let global_shard_ids = Vec::from_iter(shards.map(|shard| shard.key));
     let is_voter_lost = has_predecessor(&map.metadata_group.voters);
-    if shard_keys.is_empty() && !is_voter_lost {
+    if global_shard_ids.is_empty() && !is_voter_lost {
         return Ok(());
     }
     let is_outage = move |planner: Planner| {
@@ -145,7 +147,7 @@ async fn check_rebuilds(
             planner.get_shard_health(shard) != ShardHealth::Unavailable
                 && planner.find_placement_problem(shard).is_none()
         };
-        let mut shards = shard_keys
+        let mut shards = global_shard_ids
             .iter()
             .filter_map(|&key| planner.map.get_shard(key));
         !has_quorum || !(can_replace_voter || shards.any(can_rebuild))
@@ -212,8 +214,8 @@ async fn check_replicas(
     }
 }
 
-fn are_shards_unavailable(planner: Planner, shard_keys: &[ShardKey]) -> bool {
-    (shard_keys
+fn are_shards_unavailable(planner: Planner, global_shard_ids: &[GlobalShardId]) -> bool {
+    (global_shard_ids
         .iter()
         .filter_map(|&key| planner.map.get_shard(key)))
     .all(|shard| planner.get_shard_health(shard) == ShardHealth::Unavailable)

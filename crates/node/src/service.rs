@@ -213,7 +213,7 @@ impl Service for Node {
         components
             .cluster
             .change_shard(
-                ShardKey {
+                GlobalShardId {
                     collection_id,
                     shard_id,
                 },
@@ -243,13 +243,13 @@ impl Service for Node {
                 Ok(require_collection(map, &name)?.id)
             })
             .await?;
-            let shard_key = ShardKey {
+            let global_shard_id = GlobalShardId {
                 collection_id,
                 shard_id,
             };
             components
                 .reconciler
-                .recover_shard(shard_key, source_node_id, accepts_data_loss)
+                .recover_shard(global_shard_id, source_node_id, accepts_data_loss)
                 .await
         })
         .await

@@ -12,7 +12,7 @@ use liveshard_codebook::{CodebookManager, start_codebook_tasks};
 use liveshard_model::{Error, Result};
 use liveshard_read::{QueryExecutor, ShardReader};
 use liveshard_replication::{
-    Replication, ReplicationOptions, remove_fences, write_truncation_marker,
+    Replication, ReplicationOptions, remove_restrictions, write_truncation_marker,
 };
 use liveshard_routing::register_map_handlers;
 use liveshard_runtime::{Runtime, retry_on_full_disk};
@@ -80,7 +80,7 @@ impl NodeOptions {
 async fn open_wal(runtime: &Runtime, options: &WalOptions) -> Result<Wal, WalError> {
     runtime.pass_failpoint("node.open_wal").await;
     let open = || async {
-        match Wal::open_with(runtime, options.clone(), remove_fences).await {
+        match Wal::open_with(runtime, options.clone(), remove_restrictions).await {
             Err(WalError::Io(error)) => Err(error),
             result => Ok(result),
         }

@@ -8,8 +8,8 @@ use std::{
 use liveshard_cluster::Cluster;
 use liveshard_codebook::{CodebookManager, collect_estimated_recalls, requires_resized_codebook};
 use liveshard_model::{
-    CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, Error, MapVersion,
-    NodeId, ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress,
+    CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, Error, GlobalShardId,
+    MapVersion, NodeId, ReplicaState, Result, Statistics, TransferId, TransferProgress,
 };
 use liveshard_read::{ShardReader, read_statistics, resolve_confirmed_collection};
 use liveshard_routing::{
@@ -171,7 +171,7 @@ pub(crate) async fn get_collection_cluster_info(
         if replica.node_id == info.node_id && replica.state == ReplicaState::Active {
             let local_replica = get_local_replica(
                 &reporter.reconciler,
-                ShardKey {
+                GlobalShardId {
                     collection_id: collection.id,
                     shard_id: replica.shard_id,
                 },

@@ -10,7 +10,7 @@ use std::{
 };
 
 use liveshard_index::Candidate;
-use liveshard_model::{Error, Filter, FilterInput, FilterPayload, Pacer, Result};
+use liveshard_model::{Error, Filter, FilterInput, FilterPayload, Result, YieldBudget};
 use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, RowSource,
 };
@@ -261,7 +261,7 @@ impl Selection {
         announce_cost(self.binding_cost_ns / self.views.len() as f64 * batch.len() as f64).await;
         // A tree is faster for a filter with several conditions.
         let has_tree_memory = batches.try_reserve_trees(&self.runtime, &batch).await?;
-        let (mut mismatches, mut pacer) = (Vec::new(), Pacer::default());
+        let (mut mismatches, mut yield_budget) = (Vec::new(), YieldBudget::default());
         for (candidate, payload) in batch {
             let view = &self.views[candidate.shard_index];
             let has_vector = |name: &str| {
@@ -278,7 +278,7 @@ impl Selection {
                 payload_bytes: payload.as_bytes().len(),
                 has_vector: &has_vector,
             };
-            if !self.filter.evaluate_point(input, &mut pacer).await {
+            if !self.filter.evaluate_point(input, &mut yield_budget).await {
                 mismatches.push(candidate);
             }
         }

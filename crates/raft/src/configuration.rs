@@ -136,7 +136,7 @@ impl Configuration {
             .filter(|voters| !voters.is_empty())
     }
 
-    /// Returns whether `next` may follow this configuration. This is the fence against a delayed
+    /// Returns whether `next` may follow this configuration. This is the guard against a delayed
     /// step and against a leader whose map is older than its log.
     pub(crate) fn is_older_than(&self, next: &Self) -> bool {
         match (self.origin, next.origin) {

@@ -10,22 +10,22 @@
 
 mod configuration;
 mod entry;
-mod fence_state;
 mod log;
 mod log_summary;
 mod message;
 mod progress;
 mod raft;
 mod read_quorum;
+mod restriction_state;
 mod waivers;
 
 pub use configuration::{Change, ChangeStep, Configuration, Decision, Member, Origin, Stage};
 pub use entry::{Entry, LogId, LoggedConfiguration, Payload};
-pub use fence_state::{FencePlan, FenceState, PeerVoters};
 pub use log::Log;
 pub use log_summary::LogSummary;
 pub use message::{Append, Body, Condition, Message, Report};
 pub use progress::MAX_APPEND_BYTES;
 pub use raft::{AUDIT_INTERVAL, Effect, HardState, Raft, Rejection, Startup, TICK_INTERVAL};
 pub use read_quorum::{Answer, Observation, ReadQuorum, ReadState, Ticket};
-pub use waivers::{Absence, Evidence, MAX_FENCED_VOTER_COUNT, list_waived_voters};
+pub use restriction_state::{PeerVoters, RestrictionPlan, RestrictionState};
+pub use waivers::{Absence, Evidence, MAX_RESTRICTED_VOTER_COUNT, list_waived_voters};

@@ -75,7 +75,7 @@ pub enum Body {
     },
     /// Like `AppendAccepted`, but counts only for entries that are durable on the leader. Cluster
     /// version 2.
-    FencedAppendAccepted {
+    RestrictedAppendAccepted {
         received_index: u64,
         durable_index: u64,
         condition: Condition,

@@ -7,9 +7,9 @@ use liveshard_model::ReplicaId;
 
 use crate::Member;
 
-/// A larger group tolerates two old disks, so the recipients of a fence may have forgotten too. Its
+/// A larger group tolerates two old disks, so the recipients of a restriction may have forgotten too. Its
 /// other voters elect a leader without the restarted replica.
-pub const MAX_FENCED_VOTER_COUNT: usize = 4;
+pub const MAX_RESTRICTED_VOTER_COUNT: usize = 4;
 
 /// What a node knows about one restarted replica, beyond the messages of its group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -20,7 +20,7 @@ pub struct Evidence {
     pub has_all_voters: bool,
     /// The size of the largest voter set of that configuration.
     pub voter_count: usize,
-    /// The recipients of a fence that is both on the disk and in the current shard map.
+    /// The recipients of a restriction that is both on the disk and in the current shard map.
     pub recipient_ids: Option<BTreeSet<ReplicaId>>,
     /// The replicas that have reported since this start, including former voters.
     pub reported_ids: BTreeSet<ReplicaId>,
@@ -39,23 +39,23 @@ pub enum Absence {
 }
 
 impl Evidence {
-    /// Whether a fence makes the report of `voter` unnecessary, even if the disk is old.
-    pub fn is_voter_fenced(&self, voter: Member) -> bool {
+    /// Whether a restriction makes the report of `voter` unnecessary, even if the disk is old.
+    pub fn is_voter_excluded(&self, voter: Member) -> bool {
         self.recipient_ids.as_ref().is_some_and(|ids| {
             ids.is_empty()
                 || (self.has_all_voters
-                    && self.voter_count <= MAX_FENCED_VOTER_COUNT
+                    && self.voter_count <= MAX_RESTRICTED_VOTER_COUNT
                     && !ids.contains(&voter.replica_id)
                     && ids.is_subset(&self.reported_ids))
         })
     }
 
-    /// Whether only a fence can waive one of the absent voters.
-    pub fn needs_fence(&self) -> bool {
-        !(self.absences.values()).all(|&absence| self.is_waived_without_fence(absence))
+    /// Whether only a restriction can waive one of the absent voters.
+    pub fn needs_restriction(&self) -> bool {
+        !(self.absences.values()).all(|&absence| self.is_waived_without_restriction(absence))
     }
 
-    fn is_waived_without_fence(&self, absence: Absence) -> bool {
+    fn is_waived_without_restriction(&self, absence: Absence) -> bool {
         self.is_disk_current || (self.has_all_voters && absence != Absence::Temporary)
     }
 }
@@ -63,7 +63,7 @@ impl Evidence {
 /// Returns the voters without whose reports the replica may continue.
 pub fn list_waived_voters(evidence: &Evidence) -> BTreeSet<Member> {
     let is_waived = |voter, absence| {
-        evidence.is_voter_fenced(voter) || evidence.is_waived_without_fence(absence)
+        evidence.is_voter_excluded(voter) || evidence.is_waived_without_restriction(absence)
     };
     (evidence.absences.iter())
         .filter(|(voter, absence)| is_waived(**voter, **absence))

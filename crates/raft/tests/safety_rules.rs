@@ -181,7 +181,7 @@ fn unacknowledged_and_unapplied_bytes_are_bounded() {
 }
 
 #[test]
-fn a_fenced_leader_sends_entries_to_an_excluded_voter_only_after_the_release() {
+fn a_restricted_leader_sends_entries_to_an_excluded_voter_only_after_the_release() {
     let mut raft = start_leader();
     raft.set_recipients(Some([ReplicaId(2)].into()));
     raft.propose_command(Payload::default()).unwrap();
@@ -191,7 +191,7 @@ fn a_fenced_leader_sends_entries_to_an_excluded_voter_only_after_the_release() {
 }
 
 #[test]
-fn a_fenced_follower_votes_for_and_acknowledges_only_a_recipient() {
+fn a_restricted_follower_votes_for_and_acknowledges_only_a_recipient() {
     let list_responses = |recipient_number| {
         let mut raft = Raft::new(build_startup());
         execute_effects(&mut raft);
@@ -211,18 +211,21 @@ fn a_fenced_follower_votes_for_and_acknowledges_only_a_recipient() {
     };
     assert!(matches!(
         list_responses(1)[..],
-        [Body::VoteGranted { .. }, Body::FencedAppendAccepted { .. }]
+        [
+            Body::VoteGranted { .. },
+            Body::RestrictedAppendAccepted { .. }
+        ]
     ));
     assert_eq!(list_responses(2), []);
 }
 
 #[test]
-fn a_fenced_acknowledgement_counts_once_the_entry_is_durable_on_the_leader() {
+fn a_restricted_acknowledgement_counts_once_the_entry_is_durable_on_the_leader() {
     let mut raft = start_leader();
     let index = raft.propose_command(Payload::default()).unwrap().index;
     drop(raft.take_effects());
     acknowledge_index(&mut raft, index);
-    let body = Body::FencedAppendAccepted {
+    let body = Body::RestrictedAppendAccepted {
         received_index: index,
         durable_index: index,
         condition: Condition::default(),
@@ -235,7 +238,7 @@ fn a_fenced_acknowledgement_counts_once_the_entry_is_durable_on_the_leader() {
 }
 
 #[test]
-fn a_fence_with_recipients_needs_all_voters_of_a_small_group() {
+fn a_restriction_with_recipients_needs_all_voters_of_a_small_group() {
     let is_waived = |has_all_voters, voter_count| {
         let evidence = Evidence {
             is_disk_current: false,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use liveshard_cluster::Cluster;
-use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
+use liveshard_model::{CollectionId, Error, GlobalShardId, MapVersion, ShardId};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::{BarrierError, Replication};
 use liveshard_routing::may_be_replaced;
@@ -217,7 +217,7 @@ fn find_replicas<O>(
 ) -> Result<Vec<Arc<ShardReplica>>, ReadRefusal> {
     let table = server.reconciler.load_table();
     let outcomes = request.shard_ids.iter().map(|&shard_id| {
-        let replica = table.get(&ShardKey {
+        let replica = table.get(&GlobalShardId {
             collection_id: request.collection_id,
             shard_id,
         });

@@ -10,7 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use liveshard_model::{ContentHash, Error, MapVersion, RestoreId, Result, ShardKey, VectorSchema};
+use liveshard_model::{
+    ContentHash, Error, GlobalShardId, MapVersion, RestoreId, Result, VectorSchema,
+};
 use liveshard_replication::{
     Group, InitialState, LogId, Member, ProposeError, Replication, RequestId, get_checkpoint_log_id,
 };
@@ -31,7 +33,7 @@ use crate::{
 const MAX_VERSION_OFFSET: u64 = 1 << 62;
 
 pub struct ShardReplica {
-    key: ShardKey,
+    key: GlobalShardId,
     state: Arc<ShardState>,
     group: Group,
     /// Caches `GroupStatus::has_caught_up`, which every read tests.
@@ -154,7 +156,7 @@ impl ShardReplica {
         })
     }
 
-    pub fn get_key(&self) -> ShardKey {
+    pub fn get_key(&self) -> GlobalShardId {
         self.key
     }
 

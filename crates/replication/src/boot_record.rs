@@ -18,7 +18,7 @@ use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::stamps::read_process_ids;
+use crate::watermarks::read_process_ids;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"LVSBOOTR",
@@ -131,7 +131,7 @@ impl BootRecord {
         }
     }
 
-    /// For a process whose stamp a peer has rejected: a copy of its data directory may have run
+    /// For a process whose watermark a peer has rejected: a copy of its data directory may have run
     /// without this record.
     pub fn clear_intact_replicas(&self) {
         let mut content = self.content.lock();

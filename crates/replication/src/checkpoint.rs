@@ -13,14 +13,15 @@ use liveshard_wal::{LogPosition, Wal, WalError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    StartError, context::Context, deduplication::DeduplicationTable, fences::StoredFences,
+    StartError, context::Context, deduplication::DeduplicationTable,
+    restrictions::StoredRestrictions,
 };
 
 pub(crate) const REPLICATION_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSREPLS",
     version: 1,
 };
-/// Version 2 appends the fences, and is written only while there are any.
+/// Version 2 appends the restrictions, and is written only while there are any.
 const HARD_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSHARDS",
     version: 2,
@@ -74,7 +75,7 @@ pub(crate) struct StoredReplica {
     pub state: ReplicationState,
     pub checkpoint_index: Option<u64>,
     pub hard_state: HardState,
-    pub fences: StoredFences,
+    pub restrictions: StoredRestrictions,
     pub log: Log,
 }
 
@@ -95,7 +96,7 @@ pub(crate) async fn load_replica(
         wal.wait_until_durable(wal.get_submitted_sequence()).await;
     }
     let mut stored = stored.unwrap_or_default();
-    let (mut hard_state, fences) =
+    let (mut hard_state, restrictions) =
         decode_hard_state(stored.hard_state.take()).map_err(to_start_error)?;
     // A salvage can keep the entries of a term without its hard state.
     if let Some(&term) = stored.entry_terms.last()
@@ -141,29 +142,32 @@ pub(crate) async fn load_replica(
         state,
         checkpoint_index: has_checkpoint.then_some(index),
         hard_state,
-        fences,
+        restrictions,
         log: Log::new(purged_id, &stored.entry_terms, index, configurations),
     })
 }
 
-pub(crate) fn encode_hard_state(hard_state: HardState, fences: &StoredFences) -> Bytes {
-    match *fences == StoredFences::default() {
+pub(crate) fn encode_hard_state(hard_state: HardState, restrictions: &StoredRestrictions) -> Bytes {
+    match *restrictions == StoredRestrictions::default() {
         true => HARD_STATE_FORMAT.with_version(1).encode_value(&hard_state),
-        false => HARD_STATE_FORMAT.encode_value(&(hard_state, fences)),
+        false => HARD_STATE_FORMAT.encode_value(&(hard_state, restrictions)),
     }
 }
 
-/// Keeps the term and the vote. A fence asserts that the log has every earlier entry, which a
+/// Keeps the term and the vote. A restriction asserts that the log has every earlier entry, which a
 /// salvaged one does not.
-pub fn remove_fences(encoded: Bytes) -> io::Result<Bytes> {
+pub fn remove_restrictions(encoded: Bytes) -> io::Result<Bytes> {
     let (hard_state, _) = decode_hard_state(Some(encoded))?;
-    Ok(encode_hard_state(hard_state, &StoredFences::default()))
+    Ok(encode_hard_state(
+        hard_state,
+        &StoredRestrictions::default(),
+    ))
 }
 
-fn decode_hard_state(encoded: Option<Bytes>) -> io::Result<(HardState, StoredFences)> {
+fn decode_hard_state(encoded: Option<Bytes>) -> io::Result<(HardState, StoredRestrictions)> {
     let decoded = encoded.map(|encoded| {
         HARD_STATE_FORMAT.decode_by_version(&encoded, |version, body| match version {
-            1 => Ok((postcard::from_bytes(body)?, StoredFences::default())),
+            1 => Ok((postcard::from_bytes(body)?, StoredRestrictions::default())),
             _ => postcard::from_bytes(body),
         })
     });

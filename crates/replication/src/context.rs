@@ -10,12 +10,12 @@ use parking_lot::Mutex;
 
 use crate::{
     barrier::ReadBarrier, commit_record::CommitRecord, entry_memory::EntryMemory, outbox::Outbox,
-    stamps::Stamps,
+    watermarks::WatermarkTracker,
 };
 
 #[derive(Clone, Debug)]
 pub struct ReplicationOptions {
-    /// How long a replica whose disk is current waits for a reachable voter to accept the WAL stamp
+    /// How long a replica whose disk is current waits for a reachable voter to accept the WAL watermark
     /// (G8). A replica whose disk may be old has no timeout.
     pub rebuild_delay: Duration,
     /// Lets the replicas of a rebooted machine continue without a voter that is down. It is off
@@ -50,7 +50,7 @@ pub(crate) struct Context {
     pub entry_memory: EntryMemory,
     pub outbox: Outbox,
     pub barrier: ReadBarrier,
-    pub stamps: Arc<Stamps>,
+    pub watermarks: Arc<WatermarkTracker>,
     pub maintenance_node_ids: Mutex<BTreeSet<NodeId>>,
     /// The groups that wait for the WAL's durable sequence, or that of `commit_record`, to advance.
     pub unsynced_replicas: Mutex<Vec<ReplicaId>>,

@@ -66,10 +66,10 @@ impl Replication {
         let mut node_ids = BTreeSet::new();
         for group in self.list_groups() {
             let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
-            if self.lacks_verdicts_without(&group, is_removed) {
+            if self.lacks_confirmations_without(&group, is_removed) {
                 let context = &self.0.context;
                 node_ids.extend(
-                    (context.stamps.list_silent_peers().into_iter()).filter(|&id| {
+                    (context.watermarks.list_unconfirmed_peers().into_iter()).filter(|&id| {
                         context.transport.get_peer_status(id).is_down && !is_removed(id)
                     }),
                 );
@@ -81,22 +81,26 @@ impl Replication {
                     .map(|voter| voter.node_id),
             );
             if raft.list_awaited_voters() == [member] {
-                node_ids.extend(self.list_silent_transfer_peers(member));
+                node_ids.extend(self.list_unconfirmed_transfer_peers(member));
             }
         }
         node_ids
     }
 
-    /// Whether `group` awaits a voter, and too few peers have accepted the stamp to waive one unless
+    /// Whether `group` awaits a voter, and too few peers have accepted the watermark to waive one unless
     /// some are removed.
-    pub fn lacks_verdicts(&self, group: &Group) -> bool {
-        self.lacks_verdicts_without(group, |_| false)
+    pub fn lacks_confirmations(&self, group: &Group) -> bool {
+        self.lacks_confirmations_without(group, |_| false)
     }
 
-    fn lacks_verdicts_without(&self, group: &Group, is_removed: impl Fn(NodeId) -> bool) -> bool {
+    fn lacks_confirmations_without(
+        &self,
+        group: &Group,
+        is_removed: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let is_sole_voter = group.0.driver.lock().raft.list_awaited_voters() == [group.0.member];
         group.is_awaiting_voter()
-            && !(self.0.context.stamps).has_enough_verdicts(is_sole_voter, is_removed)
+            && !(self.0.context.watermarks).has_enough_confirmations(is_sole_voter, is_removed)
     }
 
     /// Replaces the waivers of `group`, so that none outlasts its evidence.
@@ -109,8 +113,8 @@ impl Replication {
         }
         group.step_driver(|driver| {
             let mut evidence = self.collect_evidence(group, driver);
-            // The log of a former voter counts only toward the waivers that rely on the fence.
-            if driver.raft.is_blocked_by_former_voter() && !evidence.needs_fence() {
+            // The log of a former voter counts only toward the waivers that rely on the restriction.
+            if driver.raft.is_blocked_by_former_voter() && !evidence.needs_restriction() {
                 evidence.recipient_ids = None;
             }
             let (raft, waived_voters) = (&mut driver.raft, list_waived_voters(&evidence));
@@ -120,9 +124,9 @@ impl Replication {
             raft.reset_waivers(required_ids);
             for voter in raft.list_awaited_voters() {
                 if waived_voters.contains(&voter)
-                    && (self.0.context.stamps).request_waiver(
+                    && (self.0.context.watermarks).request_waiver(
                         voter.node_id,
-                        evidence.is_voter_fenced(voter),
+                        evidence.is_voter_excluded(voter),
                         |id| self.is_node_removed(group.0.member, id),
                     )
                 {
@@ -134,7 +138,7 @@ impl Replication {
         });
     }
 
-    /// The losing replica of a transfer runs until no fence has it as a recipient.
+    /// The losing replica of a transfer runs until no restriction has it as a recipient.
     fn request_reports_of_former_voters(
         &self,
         member: Member,
@@ -153,15 +157,25 @@ impl Replication {
         }
     }
 
-    fn collect_evidence(&self, group: &Group, Driver { raft, fences, .. }: &Driver) -> Evidence {
+    fn collect_evidence(
+        &self,
+        group: &Group,
+        Driver {
+            raft, restrictions, ..
+        }: &Driver,
+    ) -> Evidence {
         let (member, configuration) = (group.0.member, raft.get_newest_configuration());
         Evidence {
-            is_disk_current: self.0.context.stamps.is_replica_intact(member.replica_id),
+            is_disk_current: self
+                .0
+                .context
+                .watermarks
+                .is_replica_intact(member.replica_id),
             has_all_voters: (self.0.map_evidence.get())
                 .is_none_or(|map| map.has_all_voters(member, configuration)),
             voter_count: (configuration.voters.len()).max(configuration.incoming_voters.len()),
-            recipient_ids: (fences.state.get_confirmed_fence())
-                .map(|fence| fence.recipient_ids.clone()),
+            recipient_ids: (restrictions.state.get_confirmed_restriction())
+                .map(|restriction| restriction.recipient_ids.clone()),
             reported_ids: raft.list_reported_replicas(),
             absences: (raft.list_awaited_voters().into_iter())
                 .filter_map(|voter| Some((voter, self.classify_absence(group, voter)?)))
@@ -169,7 +183,7 @@ impl Replication {
         }
     }
 
-    /// Whether the shard map can record fences of the local replica `member`.
+    /// Whether the shard map can record restrictions of the local replica `member`.
     pub fn is_shard_replica(&self, member: Member) -> bool {
         (self.0.map_evidence.get()).is_some_and(|map| !map.is_metadata_replica(member))
     }
@@ -177,31 +191,31 @@ impl Replication {
     fn classify_absence(&self, group: &Group, voter: Member) -> Option<Absence> {
         let (context, member) = (&self.0.context, group.0.member);
         if voter == member {
-            return (!context.stamps.get_truncation().is_pending()
+            return (!context.watermarks.get_truncation().is_pending()
                 && !self.is_awaiting_cancellation(member)
-                && self.list_silent_transfer_peers(member).is_empty())
+                && self.list_unconfirmed_transfer_peers(member).is_empty())
             .then_some(Absence::SoleVoter);
         }
         let is_down = context.transport.get_peer_status(voter.node_id).is_down;
         if is_down && self.is_node_removed(member, voter.node_id) {
             return Some(Absence::Removed);
         }
-        // The verdict of a reachable voter can still disprove `assumes_current_disk`.
-        let is_verdict_pending = !is_down
-            && !context.stamps.has_verdict(voter.node_id)
+        // The response of a reachable voter can still disprove `assumes_current_disk`.
+        let is_confirmation_pending = !is_down
+            && !context.watermarks.is_confirmed_by(voter.node_id)
             && group.0.start_time.elapsed() < context.options.rebuild_delay;
-        (!is_verdict_pending).then_some(Absence::Temporary)
+        (!is_confirmation_pending).then_some(Absence::Temporary)
     }
 
     /// An old log of the sole voter `member` may lack a joint configuration. The other replica of that
-    /// transfer then has later writes, and its node rejects the stamp of this process.
-    fn list_silent_transfer_peers(&self, member: Member) -> Vec<NodeId> {
-        let stamps = &self.0.context.stamps;
+    /// transfer then has later writes, and its node rejects the watermark of this process.
+    fn list_unconfirmed_transfer_peers(&self, member: Member) -> Vec<NodeId> {
+        let watermarks = &self.0.context.watermarks;
         (self.0.map_evidence.get().into_iter())
-            .filter(|_| !stamps.is_replica_intact(member.replica_id))
+            .filter(|_| !watermarks.is_replica_intact(member.replica_id))
             .flat_map(|map| map.list_shard_peers(member))
             .map(|peer| peer.node_id)
-            .filter(|&id| !stamps.has_verdict(id) && !self.is_node_removed(member, id))
+            .filter(|&id| !watermarks.is_confirmed_by(id) && !self.is_node_removed(member, id))
             .collect()
     }
 

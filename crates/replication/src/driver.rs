@@ -23,7 +23,7 @@ use crate::{
     byte_budget::Reservation,
     checkpoint::{ReplicationState, encode_hard_state, read_entries},
     disk_space::RefusedAppend,
-    fences::Fences,
+    restrictions::Restrictions,
     retention::Retention,
 };
 
@@ -36,7 +36,7 @@ const APPLY_HANG_TICKS: u32 = 30 * STALL_TICKS;
 /// The state behind a group's lock.
 pub(crate) struct Driver {
     pub raft: Raft,
-    pub fences: Fences,
+    pub restrictions: Restrictions,
     pub retention: Retention,
     /// The appended commands of this replica that are not applied yet, in log order.
     pub proposals: VecDeque<(LogId, oneshot::Sender<Outcome>)>,
@@ -96,14 +96,14 @@ pub(crate) struct Tick {
 impl Driver {
     pub fn new(
         mut raft: Raft,
-        fences: Fences,
+        restrictions: Restrictions,
         state: &ReplicationState,
         checkpoint_index: Option<u64>,
     ) -> Self {
-        raft.set_recipients(fences.state.compute_recipients());
+        raft.set_recipients(restrictions.state.compute_recipients());
         Self {
             raft,
-            fences,
+            restrictions,
             retention: Retention {
                 checkpoint_index,
                 requested_index: None,
@@ -232,7 +232,7 @@ impl Group {
             if write_count > 0
                 && (driver.raft.get_configuration()).is_quorum(|voter| voter == self.0.member)
             {
-                if let Some(record) = &context.stamps.boot_record {
+                if let Some(record) = &context.watermarks.boot_record {
                     record.record_sole_voter_sequence(durable_sequence);
                 }
                 let record = &context.commit_record;
@@ -331,7 +331,7 @@ impl Group {
         match effect {
             Effect::Send { to, message } => context.outbox.queue_message(replica_id, to, message),
             Effect::WriteHardState(hard_state) => {
-                let encoded = encode_hard_state(hard_state, &driver.fences.to_stored());
+                let encoded = encode_hard_state(hard_state, &driver.restrictions.to_stored());
                 self.submit_write(driver, || context.wal.set_hard_state(replica_id, encoded))
             }
             Effect::WriteEntries(entries) => self.submit_write(driver, || {
@@ -429,7 +429,7 @@ impl Group {
                 || (raft
                     .get_catch_up_index()
                     .is_some_and(|index| log.get_applied_index() >= index)
-                    && (driver.fences.state.compute_recipients())
+                    && (driver.restrictions.state.compute_recipients())
                         .is_none_or(|ids| !ids.is_empty())),
             is_recovering: raft.is_recovering(),
             effective_configuration: raft.get_configuration().clone(),

@@ -37,8 +37,12 @@ impl Replication {
         let receiver = self.clone();
         context
             .transport
-            .register_message_handler(move |from, verdict| {
-                receiver.0.context.stamps.handle_verdict(from, verdict);
+            .register_message_handler(move |from, response| {
+                receiver
+                    .0
+                    .context
+                    .watermarks
+                    .handle_response(from, response);
                 receiver.handle_rejection();
             });
         runtime
@@ -59,7 +63,7 @@ impl Replication {
         let send_batches = async move {
             context
                 .outbox
-                .send_batches(&context.transport, &context.stamps)
+                .send_batches(&context.transport, &context.watermarks)
                 .await
         };
         runtime.spawn_task(send_batches).detach();
@@ -67,7 +71,10 @@ impl Replication {
 
     fn handle_batch(&self, node_id: NodeId, batch: RaftBatch) {
         let context = &self.0.context;
-        if !context.stamps.accept_stamp(node_id, batch.stamp) {
+        if !context
+            .watermarks
+            .accept_watermark(node_id, batch.watermark)
+        {
             return;
         }
         let is_log_full = context.wal.is_overloaded();
@@ -104,7 +111,7 @@ impl Replication {
     }
 
     fn handle_rejection(&self) {
-        (self.0.context.stamps).handle_rejection(
+        (self.0.context.watermarks).handle_rejection(
             || self.has_required_voter(),
             || self.has_only_replica(),
             || (self.0.map_evidence.get()).is_none_or(|map| map.has_newest_map()),
@@ -121,11 +128,19 @@ impl Replication {
     }
 
     fn record_intact_replicas(&self, groups: &[Group]) {
-        if let Some(record) = &self.0.context.stamps.boot_record {
+        if let Some(record) = &self.0.context.watermarks.boot_record {
             let caught_up_ids = (groups.iter())
                 .filter(|group| !record.is_replica_intact(group.0.member.replica_id))
                 .filter(|group| has_repaired_log(group))
-                .filter(|group| !group.0.driver.lock().fences.state.may_lack_fence())
+                .filter(|group| {
+                    !group
+                        .0
+                        .driver
+                        .lock()
+                        .restrictions
+                        .state
+                        .may_lack_restriction()
+                })
                 .map(|group| group.0.member.replica_id);
             record.record_intact_replicas(caught_up_ids.collect());
         }
@@ -145,10 +160,10 @@ impl Replication {
         let mut replica_ids = Vec::new();
         loop {
             let durable_sequence = *durable_sequences.borrow_and_update();
-            if let Some(record) = &context.stamps.boot_record {
+            if let Some(record) = &context.watermarks.boot_record {
                 record.record_sequence(durable_sequence);
             }
-            (context.stamps.recorded_sequence).store(durable_sequence, Ordering::SeqCst);
+            (context.watermarks.recorded_sequence).store(durable_sequence, Ordering::SeqCst);
             std::mem::swap(&mut replica_ids, &mut context.unsynced_replicas.lock());
             for group in replica_ids
                 .drain(..)
@@ -195,7 +210,7 @@ impl Replication {
             .collect();
         view.live_nodes = Arc::new(generations.keys().copied().collect());
         view.connection_generations = generations;
-        if let Some(record) = &self.0.context.stamps.boot_record
+        if let Some(record) = &self.0.context.watermarks.boot_record
             && let Some(&peer_id) = view.live_nodes.last()
         {
             record.record_peer_id(peer_id);
@@ -232,7 +247,9 @@ impl Replication {
             let groups = self.list_groups();
             groups.iter().for_each(|group| group.handle_tick(tick));
             self.handle_rejection();
-            context.stamps.advance_rollback(|| self.has_repaired_logs());
+            context
+                .watermarks
+                .advance_rollback(|| self.has_repaired_logs());
             let is_audit = tick_number == TICKS_PER_AUDIT;
             self.record_intact_replicas(&groups);
             for group in &groups {
@@ -243,7 +260,7 @@ impl Replication {
                 warn_about_awaited_nodes(&self.list_awaited_nodes());
                 self.log_awaited_cancellations();
             }
-            (context.stamps).announce_stamp(is_audit, || has_recovering_replica(&groups));
+            (context.watermarks).announce_watermark(is_audit, || has_recovering_replica(&groups));
             if is_audit {
                 self.audit_groups(&groups);
                 self.send_backlog_probes();
@@ -264,7 +281,7 @@ impl Replication {
     }
 
     async fn stop_groups_when_behind(self) {
-        self.wait_until_found_behind().await;
+        self.wait_for_rollback_detection().await;
         self.list_groups().iter().for_each(Group::stop_driver);
     }
 }

@@ -69,7 +69,7 @@ impl Group {
 
     /// Whether the replica is known to have forgotten no vote and no entry (G8).
     pub fn is_disk_current(&self) -> bool {
-        (self.0.context.stamps).is_replica_intact(self.0.member.replica_id)
+        (self.0.context.watermarks).is_replica_intact(self.0.member.replica_id)
     }
 
     pub fn get_status(&self) -> GroupStatus {

@@ -1,4 +1,4 @@
-//! Keeps the only replicas of a node whose stamp is rejected after a replica has stopped waiting.
+//! Keeps the only replicas of a node whose watermark is rejected after a replica has stopped waiting.
 //!
 //! A running group cannot return to the old-disk check, and a rejoin would lose those replicas. The
 //! node restarts instead, and its next process begins as a rejected one. An only metadata voter may
@@ -48,7 +48,7 @@ impl Replication {
     /// Resolves when the node must restart under the same id. Exactly one task awaits it.
     pub async fn wait_for_required_restart(&self) {
         let context = &self.0.context;
-        context.stamps.late_rejection.cancelled().await;
+        context.watermarks.late_rejection.cancelled().await;
         let mut groups = self.list_groups();
         groups.iter().for_each(Group::stop_driver);
         groups.retain(Group::is_active_sole_voter);
@@ -65,14 +65,14 @@ impl Replication {
         if replica_ids.is_empty()
             || !(active_ids.iter()).all(|&id| replica_ids.contains(&id) || Some(id) == metadata_id)
         {
-            self.mark_as_behind();
+            self.mark_as_rolled_back();
             return std::future::pending().await;
         }
         if let Some(replica_id) = metadata_id.filter(|id| active_ids.contains(id)) {
             write_marker(&context.runtime, &get_fork_marker_path(replica_id)).await;
         }
         write_marker(&context.runtime, MARKER_PATH).await;
-        if context.stamps.found_behind.is_cancelled() {
+        if context.watermarks.rollback_detection.is_cancelled() {
             return std::future::pending().await;
         }
         tracing::warn!("restarting to check all replicas again, because the disk is outdated");

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::stamps::{Stamp, Stamps};
+use crate::watermarks::{WalWatermark, WatermarkTracker};
 
 /// A receiver handles nothing of a batch until all of it has arrived.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
@@ -23,7 +23,7 @@ pub(crate) struct Envelope {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RaftBatch {
-    pub stamp: Stamp,
+    pub watermark: WalWatermark,
     pub envelopes: Vec<Envelope>,
 }
 
@@ -54,14 +54,14 @@ impl Outbox {
         }
     }
 
-    pub async fn send_batches(&self, transport: &Transport, stamps: &Stamps) {
+    pub async fn send_batches(&self, transport: &Transport, watermarks: &WatermarkTracker) {
         let failpoints = transport.get_runtime().get_failpoints();
         let mut stalled_queues = BTreeMap::<NodeId, Vec<Envelope>>::new();
         loop {
             self.message_queued.notified().await;
             let queues = std::mem::take(&mut *self.queues.lock());
             // Taken after the messages, so it covers every write that they acknowledge.
-            let stamp = stamps.get_own_stamp();
+            let watermark = watermarks.get_own_watermark();
             for (node_id, mut queue) in queues {
                 // A test can stall one group on one link. Its messages then join a later batch.
                 if let Some(stalled_queue) = stalled_queues.remove(&node_id) {
@@ -84,11 +84,24 @@ impl Outbox {
                 while queue.len() > 0 {
                     let envelope_count = count_batch_envelopes(queue.as_slice());
                     let envelopes = queue.by_ref().take(envelope_count).collect();
-                    transport.send_message(node_id, &RaftBatch { stamp, envelopes });
+                    transport.send_message(
+                        node_id,
+                        &RaftBatch {
+                            watermark,
+                            envelopes,
+                        },
+                    );
                 }
                 for envelope in streamed_envelopes {
                     let (stream_id, envelopes) = (Some(envelope.to.0), vec![envelope]);
-                    transport.send_in_stream(node_id, stream_id, &RaftBatch { stamp, envelopes });
+                    transport.send_in_stream(
+                        node_id,
+                        stream_id,
+                        &RaftBatch {
+                            watermark,
+                            envelopes,
+                        },
+                    );
                 }
             }
         }

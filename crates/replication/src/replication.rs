@@ -30,11 +30,11 @@ use crate::{
     deduplication::RequestIdAllocator,
     driver::Driver,
     entry_memory::EntryMemory,
-    fences::Fences,
     group::{HANDOVER_TIMEOUT, POLL_INTERVAL},
     outbox::Outbox,
-    stamps::Stamps,
+    restrictions::Restrictions,
     truncation::detect_truncation,
+    watermarks::WatermarkTracker,
 };
 
 /// All groups of one node. Clones share them.
@@ -79,11 +79,12 @@ impl Replication {
         mut options: ReplicationOptions,
     ) -> io::Result<Self> {
         let truncation = detect_truncation(&runtime, &wal, &mut options).await?;
-        let stamps = Stamps::start(&runtime, &transport, &wal, &options, truncation).await?;
+        let watermarks =
+            WatermarkTracker::start(&runtime, &transport, &wal, &options, truncation).await?;
         let replication = Self(Arc::new(Registry {
             vote_floors: Mutex::new(wal.list_groups().into_iter().map(|id| (id, None)).collect()),
             context: Arc::new(Context {
-                barrier: ReadBarrier::start(transport.clone(), stamps.clone()),
+                barrier: ReadBarrier::start(transport.clone(), watermarks.clone()),
                 entry_memory: EntryMemory::new(runtime.get_available_memory_bytes()),
                 runtime,
                 transport,
@@ -91,7 +92,7 @@ impl Replication {
                 commit_record: CommitRecord::default(),
                 options,
                 outbox: Outbox::default(),
-                stamps,
+                watermarks,
                 maintenance_node_ids: Mutex::default(),
                 unsynced_replicas: Mutex::default(),
             }),
@@ -138,11 +139,11 @@ impl Replication {
             vote_floor: vote_floor.unwrap_or(Some(LogId::default())),
             random_seed: context.runtime.generate_random_u64(),
         });
-        let may_lack_fence = vote_floor.is_some()
+        let may_lack_restriction = vote_floor.is_some()
             && self.is_shard_replica(member)
-            && !context.stamps.is_replica_intact(replica_id);
-        let fences = Fences::new(stored.fences, may_lack_fence);
-        let mut driver = Driver::new(raft, fences, &stored.state, stored.checkpoint_index);
+            && !context.watermarks.is_replica_intact(replica_id);
+        let restrictions = Restrictions::new(stored.restrictions, may_lack_restriction);
+        let mut driver = Driver::new(raft, restrictions, &stored.state, stored.checkpoint_index);
         driver.is_growth = state_machine.get_growth_predicate();
         let group = Group::new(member, context.clone(), driver);
         let is_metadata =
@@ -165,7 +166,7 @@ impl Replication {
             previous.is_none(),
             "replica {replica_id} was started twice at once"
         );
-        if context.stamps.found_behind.is_cancelled() {
+        if context.watermarks.rollback_detection.is_cancelled() {
             group.stop_driver();
         }
         group.step_driver(|_| ());
@@ -264,7 +265,7 @@ impl Replication {
         let context = &self.0.context;
         self.0.request_ids.allocate_id(
             context.transport.get_node_id(),
-            context.stamps.get_request_process_id(),
+            context.watermarks.get_request_process_id(),
         )
     }
 
@@ -272,7 +273,9 @@ impl Replication {
     /// it could not store that id and the clock has been set back.
     pub fn exceed_process_id(&self, used_id: u64) {
         let context = &self.0.context;
-        context.stamps.exceed_process_id(&context.runtime, used_id);
+        context
+            .watermarks
+            .exceed_process_id(&context.runtime, used_id);
     }
 
     /// For shutdown: hands over every leadership that has an eligible successor, and makes this
@@ -305,20 +308,25 @@ impl Replication {
     /// Resolves once a peer has proved that this node's disk is older than one that it used before
     /// (G8). From then on, also after restarts, its replicas are stopped. The caller must discard
     /// the data directory and join as a new node.
-    pub async fn wait_until_found_behind(&self) {
-        self.0.context.stamps.found_behind.cancelled().await;
+    pub async fn wait_for_rollback_detection(&self) {
+        self.0
+            .context
+            .watermarks
+            .rollback_detection
+            .cancelled()
+            .await;
     }
 
-    /// Resolves `wait_until_found_behind`, for a caller that has its own proof.
-    pub fn mark_as_behind(&self) {
-        self.0.context.stamps.mark_as_behind();
+    /// Resolves `wait_for_rollback_detection`, for a caller that has its own proof.
+    pub fn mark_as_rolled_back(&self) {
+        self.0.context.watermarks.mark_as_rolled_back();
     }
 
     /// Returns the highest id of a peer that this data directory has reached since the machine booted.
     pub fn get_last_recorded_peer_id(&self) -> Option<NodeId> {
         self.0
             .context
-            .stamps
+            .watermarks
             .boot_record
             .as_ref()?
             .get_last_peer_id()
@@ -326,14 +334,14 @@ impl Replication {
 
     /// Whether some stored replica is known to have forgotten nothing (G8).
     pub fn has_intact_replica(&self) -> bool {
-        let stamps = &self.0.context.stamps;
-        (self.list_stored_groups().into_iter()).any(|id| stamps.is_replica_intact(id))
+        let watermarks = &self.0.context.watermarks;
+        (self.list_stored_groups().into_iter()).any(|id| watermarks.is_replica_intact(id))
     }
 
     /// Makes the replicas up to `last_id` run the old-disk check even if the WAL has no state of them.
     pub fn set_last_earlier_replica_id(&self, last_id: ReplicaId) {
         *self.0.last_earlier_replica_id.lock() = last_id;
-        if let Some(record) = &self.0.context.stamps.boot_record {
+        if let Some(record) = &self.0.context.watermarks.boot_record {
             record.record_last_earlier_replica_id(last_id);
         }
     }

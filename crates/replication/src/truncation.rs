@@ -1,4 +1,4 @@
-//! Remembers that the WAL is shorter than the boot record, the commit record, a peer's stamp or the
+//! Remembers that the WAL is shorter than the boot record, the commit record, a peer's watermark or the
 //! shard map proves.
 //!
 //! A replica with other voters recovers the missing records from them, as on an old disk (G8). A
@@ -93,7 +93,7 @@ impl Replication {
     /// The target of a running transfer may have applied entries that the sole voter `member` has
     /// lost, so it must not become a voter.
     pub(crate) fn is_awaiting_cancellation(&self, member: Member) -> bool {
-        self.0.context.stamps.is_catching_up()
+        self.0.context.watermarks.is_catching_up()
             && (self.0.map_evidence.get()).is_some_and(|map| map.has_running_transfer(member))
     }
 
@@ -125,13 +125,13 @@ impl Replication {
 
     /// Whether the node has lost records, and no peer can supply those of its only replicas.
     pub fn needs_truncation_acceptance(&self) -> bool {
-        self.0.context.stamps.get_truncation() == Truncation::Recorded
+        self.0.context.watermarks.get_truncation() == Truncation::Recorded
             && (self.has_only_replica() || !self.list_passive_sole_voters().is_empty())
     }
 
     /// For a caller that has its own proof of lost records.
     pub fn report_truncation(&self) {
-        self.0.context.stamps.report_truncation();
+        self.0.context.watermarks.report_truncation();
     }
 
     /// Reports a truncation. Returns once a restart would know of it without the caller's proof.
@@ -148,18 +148,18 @@ impl Replication {
     }
 
     async fn wait_for_truncation(&self, min_state: Truncation) {
-        let mut states = self.0.context.stamps.truncation.subscribe();
+        let mut states = self.0.context.watermarks.truncation.subscribe();
         drop(states.wait_for(|state| *state >= min_state).await);
     }
 
     /// Advances a truncation from its detection to `Truncation::Resolved`.
     pub(crate) async fn resolve_truncation(self) {
-        let (runtime, stamps) = (&self.0.context.runtime, &self.0.context.stamps);
+        let (runtime, watermarks) = (&self.0.context.runtime, &self.0.context.watermarks);
         self.wait_for_truncation(Truncation::Detected).await;
         let mut backoff = Backoff::for_background();
-        while stamps.get_truncation() == Truncation::Detected {
+        while watermarks.get_truncation() == Truncation::Detected {
             match write_truncation_marker(runtime).await {
-                Ok(()) => _ = stamps.truncation.send_replace(Truncation::Recorded),
+                Ok(()) => _ = watermarks.truncation.send_replace(Truncation::Recorded),
                 Err(error) => {
                     tracing::warn!(%error, "cannot write {MARKER_PATH}");
                     backoff.wait_for_retry().await;
@@ -167,7 +167,7 @@ impl Replication {
             }
         }
         self.wait_for_marker_removal().await;
-        stamps.truncation.send_replace(Truncation::Resolved);
+        watermarks.truncation.send_replace(Truncation::Resolved);
     }
 
     /// Returns once all replicas have caught up, or an operator has deleted the marker file.

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use liveshard_cluster::Cluster;
-use liveshard_model::ShardKey;
+use liveshard_model::GlobalShardId;
 use liveshard_replica::ShardReplica;
 use liveshard_shard_map::Collection;
 use liveshard_storage::{StorageContext, StoredCodebook};
 use liveshard_transfer::Reconciler;
 
-pub fn get_local_replica(reconciler: &Reconciler, key: ShardKey) -> Option<Arc<ShardReplica>> {
+pub fn get_local_replica(reconciler: &Reconciler, key: GlobalShardId) -> Option<Arc<ShardReplica>> {
     reconciler.load_table().get(&key).cloned()
 }
 

@@ -7,8 +7,8 @@ use std::{
 };
 
 use liveshard_model::{
-    CollectionConfig, CollectionId, ContentHash, MapVersion, NodeId, PointId, ReplicaId, ShardId,
-    ShardKey, VectorName,
+    CollectionConfig, CollectionId, ContentHash, GlobalShardId, MapVersion, NodeId, PointId,
+    ReplicaId, ShardId, VectorName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,7 @@ pub struct Replica {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shard {
-    pub key: ShardKey,
+    pub key: GlobalShardId,
     /// The shard owns the id hashes from `first_hash` up to the next shard's `first_hash`.
     pub first_hash: u64,
     /// The authoritative replicas, on distinct nodes. The first is the preferred leader.

@@ -8,9 +8,9 @@ use std::{
 };
 
 use liveshard_model::{
-    AliasOperation, ClusterVersion, CollectionConfig, CollectionId, ContentHash, Fence,
-    FieldSchema, JsonPath, MapVersion, NodeId, ReplicaId, ShardKey, TransferId, UpdateCollection,
-    VectorName,
+    AliasOperation, ClusterVersion, CollectionConfig, CollectionId, ContentHash, FieldSchema,
+    GlobalShardId, JsonPath, MapVersion, NodeId, QuorumRestriction, ReplicaId, TransferId,
+    UpdateCollection, VectorName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -113,7 +113,8 @@ pub enum Command {
     /// Fails with `Error::NotFound` if the shard has no such transfer, and with
     /// `Error::InvalidInput` if `event` is illegal in its stage. `Abort` also cancels a queued one.
     AdvanceTransfer {
-        shard_key: ShardKey,
+        #[serde(rename = "shard_key")]
+        global_shard_id: GlobalShardId,
         transfer_id: TransferId,
         event: TransferEvent,
     },
@@ -137,12 +138,14 @@ pub enum Command {
         version: ClusterVersion,
         last_node_id: NodeId,
     },
-    /// Replaces the fences of a node's replicas. Fails unless their record has `expected_version`,
-    /// so that a delayed command cannot record a fence after its release.
-    SetFences {
+    /// Replaces the restrictions of a node's replicas. Fails unless their record has `expected_version`,
+    /// so that a delayed command cannot record a restriction after its release.
+    #[serde(rename = "SetFences")]
+    SetRestrictions {
         node_id: NodeId,
         expected_version: MapVersion,
-        fences: BTreeMap<ReplicaId, Fence>,
+        #[serde(rename = "fences")]
+        restrictions: BTreeMap<ReplicaId, QuorumRestriction>,
     },
     /// Applies `command`, unless it relies on a node that is removed or leaving, or removes a node
     /// without which a shard has no majority of `working_replicas`. Requires cluster version 3.
@@ -186,7 +189,8 @@ pub enum OperationCommand {
     /// Aborts a running transfer that adds a replica, and queues it again as a `RequeuedTransfer`.
     /// Requires cluster version 2.
     RequeueTransfer {
-        shard_key: ShardKey,
+        #[serde(rename = "shard_key")]
+        global_shard_id: GlobalShardId,
         transfer_id: TransferId,
     },
     /// Replaces the set of `ShardMap::is_transfer_blocked`. Requires cluster version 3.
@@ -220,13 +224,13 @@ impl Command {
     }
 
     pub fn abort_transfer(
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         transfer_id: TransferId,
         reason: impl ToString,
     ) -> Self {
         let reason = reason.to_string();
         Self::AdvanceTransfer {
-            shard_key,
+            global_shard_id,
             transfer_id,
             event: TransferEvent::Abort { reason },
         }

@@ -57,8 +57,8 @@ pub(crate) fn check_changed_parts(
     }
     for request in map.queued_transfers.values() {
         require!(
-            request.shard_key,
-            map.get_shard(request.shard_key).is_some()
+            request.global_shard_id,
+            map.get_shard(request.global_shard_id).is_some()
         );
     }
     for restore in map.restores.values() {
@@ -110,7 +110,7 @@ fn check_shard(map: &ShardMap, shard: &Shard) -> Result<(), String> {
     };
     let old_replicas = &transfer.old_replicas;
     let new_replicas = &transfer.compute_new_replicas();
-    require!(shard.key, transfer.shard_key == shard.key);
+    require!(shard.key, transfer.global_shard_id == shard.key);
     require!(shard.key, transfer.id.0 <= map.last_ids.transfer);
     // A recovery is a finishing transfer that neither adds nor removes a replica.
     require!(

@@ -18,7 +18,7 @@ mod suspension;
 mod transfer;
 
 pub use apply::{
-    FenceRecord, MigrationCommand, WorkingReplicas, apply_command, check_size_limits,
+    MigrationCommand, RestrictionRecord, WorkingReplicas, apply_command, check_size_limits,
     count_serialized_bytes, create_recovered_map, spans_recovery,
 };
 pub use collection::*;

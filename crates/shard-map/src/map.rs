@@ -8,15 +8,15 @@ use std::{
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
-    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, MapVersion,
-    MigrationLock, NameBinding, NodeId, RecoveryHistory, ReplicaId, RestoreId, Result, ShardKey,
+    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, GlobalShardId,
+    MapVersion, MigrationLock, NameBinding, NodeId, RecoveryHistory, ReplicaId, RestoreId, Result,
     SnapshotId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collection, FenceRecord, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation,
-    NodeState, Rebind, Replica, RequeuedTransfer, Restore, Shard, Snapshot, Transfer,
+    Collection, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation, NodeState, Rebind,
+    Replica, RequeuedTransfer, Restore, RestrictionRecord, Shard, Snapshot, Transfer,
     TransferRequest, apply, node_majority::MajorityChange, redundancy::ReplicaHistory,
 };
 
@@ -55,8 +55,8 @@ pub struct ShardMap {
     /// The map version that last raised `ShardMap::cluster_version`.
     pub upgrade_version: MapVersion,
     /// May include ended transfers, which `ShardMap::find_requeued_transfer` ignores.
-    pub(crate) requeued_transfers: OrdMap<ShardKey, RequeuedTransfer>,
-    pub(crate) fence_records: OrdMap<NodeId, Arc<FenceRecord>>,
+    pub(crate) requeued_transfers: OrdMap<GlobalShardId, RequeuedTransfer>,
+    pub(crate) restriction_records: OrdMap<NodeId, Arc<RestrictionRecord>>,
 
     // Since cluster version 3.
     /// See `ShardMap::get_minimum_map_version`.
@@ -113,7 +113,7 @@ impl ShardMap {
             last_ids: LastIds::default(),
             upgrade_version: MapVersion::default(),
             requeued_transfers: OrdMap::new(),
-            fence_records: OrdMap::new(),
+            restriction_records: OrdMap::new(),
             minimum_map_versions: OrdMap::new(),
             first_restore_id: None,
             blocked_transfer_ids: BTreeSet::new(),
@@ -181,7 +181,7 @@ impl ShardMap {
         Ok(rebound_aliases.map(|(name, _)| name.clone()).collect())
     }
 
-    pub fn get_shard(&self, key: ShardKey) -> Option<&Arc<Shard>> {
+    pub fn get_shard(&self, key: GlobalShardId) -> Option<&Arc<Shard>> {
         self.collections
             .get(&key.collection_id)?
             .get_shard(key.shard_id)
@@ -199,14 +199,14 @@ impl ShardMap {
     /// The running transfer of a shard, then its queued ones.
     pub fn iter_undecided_transfers(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
     ) -> impl Iterator<Item = (TransferId, TransferRequest)> {
-        let running = (self.get_shard(shard_key))
+        let running = (self.get_shard(global_shard_id))
             .and_then(|shard| shard.transfer.as_ref())
             .filter(|transfer| transfer.is_running())
             .map(|transfer| (transfer.id, transfer.to_request()));
         let queued = (self.queued_transfers.iter())
-            .filter(move |(_, request)| request.shard_key == shard_key)
+            .filter(move |(_, request)| request.global_shard_id == global_shard_id)
             .map(|(id, request)| (*id, *request));
         running.into_iter().chain(queued)
     }
@@ -296,7 +296,7 @@ impl ShardMap {
             .ok_or_else(|| Error::InvalidInput(format!("Peer {node_id} does not exist")))
     }
 
-    pub fn require_shard(&self, key: ShardKey) -> Result<&Arc<Shard>> {
+    pub fn require_shard(&self, key: GlobalShardId) -> Result<&Arc<Shard>> {
         let collection = self.require_collection(key.collection_id)?;
         collection.get_shard(key.shard_id).ok_or_else(|| {
             Error::InvalidInput(format!(

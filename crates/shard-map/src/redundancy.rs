@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
-    ClusterId, ClusterVersion, CollectionConfig, CollectionId, ContentHash, MapVersion, NodeId,
-    ReplicaId, ShardKey,
+    ClusterId, ClusterVersion, CollectionConfig, CollectionId, ContentHash, GlobalShardId,
+    MapVersion, NodeId, ReplicaId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub(crate) struct ReplicaHistory {
     /// Oldest first.
     gaps: Vector<Gap>,
     /// The version of the latest `Command::RecoverShard` of each shard.
-    recovery_versions: OrdMap<ShardKey, MapVersion>,
+    recovery_versions: OrdMap<GlobalShardId, MapVersion>,
     /// `compute_tombstone` of the most recently deleted collections.
     tombstones: Vector<u64>,
 }
@@ -40,7 +40,7 @@ pub struct ReplicaOrigin {
     pub cluster_id: ClusterId,
     pub map_version: MapVersion,
     pub replica_id: ReplicaId,
-    pub shard_key: ShardKey,
+    pub global_shard_id: GlobalShardId,
     pub collection_name: String,
     pub config: CollectionConfig,
     created_version: MapVersion,
@@ -68,23 +68,27 @@ fn is_majority(voters: &[Replica], is_counted: impl Fn(&Replica) -> bool) -> boo
 
 impl ShardMap {
     /// Returns `None` unless `member` is a member of the shard.
-    pub fn describe_origin(&self, shard_key: ShardKey, member: Replica) -> Option<ReplicaOrigin> {
-        let shard = (self.get_shard(shard_key))
+    pub fn describe_origin(
+        &self,
+        global_shard_id: GlobalShardId,
+        member: Replica,
+    ) -> Option<ReplicaOrigin> {
+        let shard = (self.get_shard(global_shard_id))
             .filter(|shard| shard.find_member(member.node_id) == Some(member))?;
         let lineage = if self.cluster_version >= ClusterVersion::V4 {
-            Lineage::RecoveryVersion(self.get_recovery_version(shard_key))
+            Lineage::RecoveryVersion(self.get_recovery_version(global_shard_id))
         } else {
             let new_voters = (shard.transfer.iter())
                 .filter(|transfer| transfer.is_running())
                 .map(|transfer| transfer.compute_new_replicas());
             Lineage::VoterSets(new_voters.chain([shard.replicas.clone()]).collect())
         };
-        let collection = &self.collections[&shard_key.collection_id];
+        let collection = &self.collections[&global_shard_id.collection_id];
         Some(ReplicaOrigin {
             cluster_id: self.cluster_id,
             map_version: self.version,
             replica_id: member.replica_id,
-            shard_key,
+            global_shard_id,
             collection_name: collection.name.clone(),
             config: collection.config.clone(),
             created_version: collection.created_version,
@@ -98,14 +102,14 @@ impl ShardMap {
     /// alone, which an old disk can do without the knowledge of the shard.
     pub fn proves_redundancy(&self, origin: &ReplicaOrigin, is_only_voter: bool) -> bool {
         let tombstone = compute_tombstone(
-            origin.shard_key.collection_id,
+            origin.global_shard_id.collection_id,
             origin.created_version,
             &origin.collection_name,
         );
         let is_deleted = (self.replica_history.tombstones).contains(&tombstone);
         let is_continued = !is_only_voter
             && self.has_ancestor_with_replica(origin)
-            && (self.get_shard(origin.shard_key))
+            && (self.get_shard(origin.global_shard_id))
                 .is_none_or(|shard| self.continues_lineage(shard, origin));
         origin.cluster_id == self.cluster_id && (is_deleted || is_continued)
     }
@@ -121,10 +125,10 @@ impl ShardMap {
     /// Whether the shard exists, and has no majority on the members that `is_available` accepts.
     pub fn lacks_majority(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         is_available: impl Fn(NodeId) -> bool,
     ) -> bool {
-        self.get_shard(shard_key).is_some_and(|shard| {
+        self.get_shard(global_shard_id).is_some_and(|shard| {
             !is_majority(&shard.replicas, |voter| {
                 self.nodes.contains_key(&voter.node_id) && is_available(voter.node_id)
             })
@@ -155,9 +159,9 @@ impl ShardMap {
             }
     }
 
-    fn get_recovery_version(&self, shard_key: ShardKey) -> Option<MapVersion> {
+    fn get_recovery_version(&self, global_shard_id: GlobalShardId) -> Option<MapVersion> {
         let history = &self.replica_history;
-        history.recovery_versions.get(&shard_key).copied()
+        history.recovery_versions.get(&global_shard_id).copied()
     }
 
     fn edit_history(&mut self, edit: impl FnOnce(&mut ReplicaHistory)) {
@@ -177,9 +181,9 @@ impl ShardMap {
         }
     }
 
-    pub(crate) fn record_shard_recovery(&mut self, shard_key: ShardKey) {
+    pub(crate) fn record_shard_recovery(&mut self, global_shard_id: GlobalShardId) {
         let version = self.version;
-        self.edit_history(|history| _ = history.recovery_versions.insert(shard_key, version));
+        self.edit_history(|history| _ = history.recovery_versions.insert(global_shard_id, version));
     }
 
     pub(crate) fn record_deletion(&mut self, collection: &Collection) {

@@ -1,6 +1,6 @@
 //! How other transfers yield to rebuilds. See `journal/decisions/transfer-priority.md`.
 
-use liveshard_model::{ShardKey, TransferId};
+use liveshard_model::{GlobalShardId, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Replica, ShardMap, Transfer, TransferCause, TransferRequest};
@@ -17,9 +17,12 @@ pub struct RequeuedTransfer {
 
 impl ShardMap {
     /// Returns `None` once the transfer has been completed or aborted under its new id.
-    pub fn find_requeued_transfer(&self, shard_key: ShardKey) -> Option<RequeuedTransfer> {
-        let requeued = *self.requeued_transfers.get(&shard_key)?;
-        let started = self.get_shard(shard_key)?.transfer.as_ref();
+    pub fn find_requeued_transfer(
+        &self,
+        global_shard_id: GlobalShardId,
+    ) -> Option<RequeuedTransfer> {
+        let requeued = *self.requeued_transfers.get(&global_shard_id)?;
+        let started = self.get_shard(global_shard_id)?.transfer.as_ref();
         (self.queued_transfers.contains_key(&requeued.id)
             || started.is_some_and(|transfer| transfer.id == requeued.id && transfer.is_running()))
         .then_some(requeued)

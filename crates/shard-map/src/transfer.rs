@@ -1,6 +1,6 @@
 //! Membership changes of shards.
 
-use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{Error, GlobalShardId, MapVersion, NodeId, Result, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -9,7 +9,8 @@ use crate::Replica;
 /// `added_node_id`, and a drop only `removed_node_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransferRequest {
-    pub shard_key: ShardKey,
+    #[serde(rename = "shard_key")]
+    pub global_shard_id: GlobalShardId,
     pub added_node_id: Option<NodeId>,
     pub removed_node_id: Option<NodeId>,
     pub source_node_id: Option<NodeId>,
@@ -40,7 +41,7 @@ pub enum TransferCause {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
     pub id: TransferId,
-    pub shard_key: ShardKey,
+    pub global_shard_id: GlobalShardId,
     /// The version that started the transfer and created `added`.
     pub started_version: MapVersion,
     /// The replica set at `started_version`.
@@ -61,7 +62,7 @@ impl Transfer {
 
     pub fn to_request(&self) -> TransferRequest {
         TransferRequest {
-            shard_key: self.shard_key,
+            global_shard_id: self.global_shard_id,
             added_node_id: self.added.map(|replica| replica.node_id),
             removed_node_id: self.removed.map(|replica| replica.node_id),
             source_node_id: self.source_node_id,

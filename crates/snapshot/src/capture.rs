@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_backup::{SnapshotIndex, SnapshotReader};
-use liveshard_model::{Error, NodeId, Result, ShardId, ShardKey, SnapshotId, SpaceLevel};
+use liveshard_model::{Error, GlobalShardId, NodeId, Result, ShardId, SnapshotId, SpaceLevel};
 use liveshard_routing::ShardBackoff;
 use liveshard_shard_map::{Collection, FileLocation, ShardMap, SnapshotContents};
 use liveshard_storage::{FileDescriptor, Manifest};
@@ -28,7 +28,7 @@ const PARALLEL_SHARD_COUNT: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LinkCheckpoint {
     snapshot_id: SnapshotId,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
 }
 
 impl Rpc for LinkCheckpoint {
@@ -91,21 +91,21 @@ pub(crate) async fn capture_shards(
     let lease = SnapshotLease::begin_snapshot(snapshots).await?;
     check_restores(&snapshots.cluster.load_map(), collection, shard_id)?;
     let snapshot_id = lease.id;
-    let mut shard_keys: Vec<_> = collection.shards.iter().map(|shard| shard.key).collect();
-    shard_keys.retain(|key| shard_id.is_none_or(|shard_id| key.shard_id == shard_id));
-    let captures = stream::iter(shard_keys).map(|shard_key| async move {
-        let preferred_id = preferred_ids.get(&shard_key.shard_id).copied();
+    let mut global_shard_ids: Vec<_> = collection.shards.iter().map(|shard| shard.key).collect();
+    global_shard_ids.retain(|key| shard_id.is_none_or(|shard_id| key.shard_id == shard_id));
+    let captures = stream::iter(global_shard_ids).map(|global_shard_id| async move {
+        let preferred_id = preferred_ids.get(&global_shard_id.shard_id).copied();
         let result = capture_shard(
             snapshots,
             failover,
             LinkCheckpoint {
                 snapshot_id,
-                shard_key,
+                global_shard_id,
             },
             preferred_id,
         )
         .await;
-        result.map(|(holder_id, file)| (shard_key.shard_id, holder_id, file))
+        result.map(|(holder_id, file)| (global_shard_id.shard_id, holder_id, file))
     });
     let (mut captures, mut holder_ids) = (
         captures.buffer_unordered(PARALLEL_SHARD_COUNT),
@@ -151,12 +151,12 @@ async fn capture_shard(
     request: LinkCheckpoint,
     preferred_id: Option<NodeId>,
 ) -> Result<(NodeId, FileDescriptor)> {
-    let (shard_id, mut backoff) = (request.shard_key.shard_id, ShardBackoff::default());
+    let (shard_id, mut backoff) = (request.global_shard_id.shard_id, ShardBackoff::default());
     loop {
         let shard = snapshots
             .cluster
             .load_map()
-            .get_shard(request.shard_key)
+            .get_shard(request.global_shard_id)
             .cloned();
         let shard =
             shard.ok_or_else(|| Error::NotFound("The collection has been deleted".into()))?;
@@ -196,9 +196,9 @@ pub(crate) async fn link_checkpoint(
 ) -> Result<FileDescriptor> {
     let LinkCheckpoint {
         snapshot_id,
-        shard_key,
+        global_shard_id,
     } = request;
-    let replica = wait_for_current_replica(&server, shard_key).await?;
+    let replica = wait_for_current_replica(&server, global_shard_id).await?;
     {
         let mut creation = pin!(replica.get_group().create_checkpoint());
         loop {
@@ -226,6 +226,6 @@ pub(crate) async fn link_checkpoint(
         .link_checkpoint(snapshot_id, &checkpoint)
         .await?;
     drop(checkpoint);
-    record_snapshot_hash(&server, shard_key, source, snapshot_id, file.hash).await?;
+    record_snapshot_hash(&server, global_shard_id, source, snapshot_id, file.hash).await?;
     Ok(file)
 }

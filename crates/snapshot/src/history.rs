@@ -8,7 +8,9 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use liveshard_backup::SnapshotIndex;
-use liveshard_model::{ClusterVersion, ContentHash, Error, Result, ShardKey, SnapshotId, Tagged};
+use liveshard_model::{
+    ClusterVersion, ContentHash, Error, GlobalShardId, Result, SnapshotId, Tagged,
+};
 use liveshard_replica::{ShardCommand, ShardReplica, SnapshotHashChange};
 use liveshard_routing::{CollectionError, ResolvedCollection};
 use liveshard_shard_map::{Shard, SnapshotContents};
@@ -32,7 +34,7 @@ const RETAINED_DELETED_COUNT: usize = 256;
 /// Requires a peer that supports cluster version 4.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ProveHistory {
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     contents: SnapshotContents,
 }
 
@@ -45,7 +47,7 @@ impl Rpc for ProveHistory {
 /// Commits `manifest_hash`, which is that of a checkpoint of `source`, to the log of its shard.
 pub(crate) async fn record_snapshot_hash(
     server: &SnapshotServer,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     source: Weak<ShardReplica>,
     snapshot_id: SnapshotId,
     manifest_hash: ContentHash,
@@ -61,9 +63,9 @@ pub(crate) async fn record_snapshot_hash(
         name,
         manifest_hash,
     };
-    commit_change(server, shard_key, change).await?;
+    commit_change(server, global_shard_id, change).await?;
     // After a concurrent recovery, the entry is in a log that may lack writes of the checkpoint.
-    let replica = wait_for_current_replica(server, shard_key).await?;
+    let replica = wait_for_current_replica(server, global_shard_id).await?;
     match source.ptr_eq(&Arc::downgrade(&replica)) && replica.has_snapshot_hash(manifest_hash) {
         true => Ok(()),
         false => Err(Error::Unavailable(
@@ -74,7 +76,7 @@ pub(crate) async fn record_snapshot_hash(
 
 async fn commit_change(
     server: &SnapshotServer,
-    key: ShardKey,
+    key: GlobalShardId,
     change: SnapshotHashChange,
 ) -> Result<()> {
     let create_error = || Error::NotFound("The collection has been deleted".into());
@@ -101,7 +103,7 @@ pub(crate) async fn is_history_proven(
     contents: &SnapshotContents,
 ) -> Result<bool> {
     let request = ProveHistory {
-        shard_key: shard.key,
+        global_shard_id: shard.key,
         contents: contents.clone(),
     };
     let mut calls = FuturesUnordered::new();
@@ -127,14 +129,14 @@ pub(crate) async fn prove_history(
     request: ProveHistory,
 ) -> Result<bool> {
     let ProveHistory {
-        shard_key,
+        global_shard_id,
         contents,
     } = request;
     let (index, shard_id) = (
         SnapshotIndex::from_bytes(&contents.index)?,
-        shard_key.shard_id,
+        global_shard_id.shard_id,
     );
-    let replica = wait_for_current_replica(&server, shard_key).await?;
+    let replica = wait_for_current_replica(&server, global_shard_id).await?;
     if (index.manifests.get(&shard_id)).is_some_and(|file| replica.has_snapshot_hash(file.hash)) {
         return Ok(true);
     }
@@ -150,7 +152,7 @@ pub(crate) async fn prove_history(
                 "Cannot read the snapshot of shard {shard_id} within {MANIFEST_TIMEOUT:?}"
             ))
         })??;
-    let replica = wait_for_current_replica(&server, shard_key).await?;
+    let replica = wait_for_current_replica(&server, global_shard_id).await?;
     replica.is_descendant_of(&manifest).await
 }
 

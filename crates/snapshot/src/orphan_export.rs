@@ -38,8 +38,8 @@ pub async fn export_orphan(
     // A cluster of any supported version can restore these formats.
     runtime.raise_cluster_version(ClusterVersion::V3);
     let origin = (OriginFiles::new(runtime, Path::new(""), replica_id).read_origin()).await;
-    let recorded_layout =
-        (origin.as_ref()).map(|origin| (origin.shard_key.shard_id, origin.config.shard_count));
+    let recorded_layout = (origin.as_ref())
+        .map(|origin| (origin.global_shard_id.shard_id, origin.config.shard_count));
     let (shard_id, shard_count) = select_layout(recorded_layout, layout)?;
 
     let (log, wal_damage) = match runtime.get_disk().has_path(Path::new("wal")).await? {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
-    CollectionId, Error, NodeId, PayloadSchema, ReplicaCondition, RestoreId, RestoreInput,
-    RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
+    CollectionId, Error, GlobalShardId, NodeId, PayloadSchema, ReplicaCondition, RestoreId,
+    RestoreInput, RestoreOptions, Result, ShardId, SnapshotScope, validate_name,
 };
 use liveshard_read::{CollectStatistics, read_shards};
 use liveshard_routing::{ResolvedCollection, read_current_map};
@@ -32,7 +32,7 @@ enum Destination {
         collection: Arc<Collection>,
         required_indexes: PayloadSchema,
     },
-    LiveShard(ShardKey),
+    LiveShard(GlobalShardId),
 }
 
 /// The nodes that will have a replica of each restored shard.
@@ -83,10 +83,10 @@ pub async fn restore_snapshot(
     };
     restores.runtime.pass_failpoint("restore.begin").await;
     let id = match destination {
-        Destination::LiveShard(shard_key) => {
+        Destination::LiveShard(global_shard_id) => {
             seed_local_replica(
                 restores,
-                shard_key,
+                global_shard_id,
                 contents,
                 lease,
                 options.is_asynchronous,
@@ -171,12 +171,12 @@ async fn plan_destination(
         && is_own_snapshot
         && !options.requires_snapshot_contents
     {
-        let shard_key = ShardKey {
+        let global_shard_id = GlobalShardId {
             collection_id: collection.id,
             shard_id,
         };
         return Ok((
-            Destination::LiveShard(shard_key),
+            Destination::LiveShard(global_shard_id),
             [(shard_id, vec![restores.cluster.get_node_id()])].into(),
         ));
     }
@@ -200,7 +200,7 @@ async fn plan_destination(
 async fn plan_own_shard(
     restores: &RestoreCoordinator,
     scope: &SnapshotScope,
-    key: ShardKey,
+    key: GlobalShardId,
     contents: &SnapshotContents,
 ) -> Result<Destination> {
     let collection = restores

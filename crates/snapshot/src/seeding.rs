@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{Error, Result, ShardKey};
+use liveshard_model::{Error, GlobalShardId, Result};
 use liveshard_routing::get_local_replica;
 use liveshard_shard_map::{ShardMap, SnapshotContents};
 use tokio::time::{sleep, timeout};
@@ -17,27 +17,31 @@ const SEEDING_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// Adds a replica on this node unless it has one, and waits until that replica has caught up.
 pub(crate) async fn seed_local_replica(
     restores: Arc<RestoreCoordinator>,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     contents: SnapshotContents,
     lease: Option<SnapshotLease>,
     is_asynchronous: bool,
 ) -> Result<()> {
     let (seed, node_id) = (Arc::new(contents), restores.cluster.get_node_id());
-    restores.repository.offer_seed(shard_key, &seed);
+    restores.repository.offer_seed(global_shard_id, &seed);
     let (cluster, map) = (
         &restores.cluster,
         restores.cluster.prepare_planning().await?,
     );
-    if is_replica_expected(&restores, &map, shard_key) {
+    if is_replica_expected(&restores, &map, global_shard_id) {
         drop(map);
     } else {
         let plan = cluster.observe_and_plan(map, move |planner| {
-            planner.plan_seeded_replica(shard_key, node_id)
+            planner.plan_seeded_replica(global_shard_id, node_id)
         });
         cluster.submit_command(plan.await?).await?;
     }
     let task = restores.runtime.clone().spawn_task(async move {
-        let result = timeout(SEEDING_TIMEOUT, wait_for_replica(&restores, shard_key)).await;
+        let result = timeout(
+            SEEDING_TIMEOUT,
+            wait_for_replica(&restores, global_shard_id),
+        )
+        .await;
         drop((seed, lease));
         result.map_err(|_| {
             Error::UnknownOutcome(format!(
@@ -53,28 +57,35 @@ pub(crate) async fn seed_local_replica(
 }
 
 /// Whether this node has a replica of the shard, or is the target of one of its transfers.
-fn is_replica_expected(restores: &RestoreCoordinator, map: &ShardMap, shard_key: ShardKey) -> bool {
+fn is_replica_expected(
+    restores: &RestoreCoordinator,
+    map: &ShardMap,
+    global_shard_id: GlobalShardId,
+) -> bool {
     let node_id = restores.cluster.get_node_id();
-    map.get_shard(shard_key)
+    map.get_shard(global_shard_id)
         .is_some_and(|shard| shard.find_replica(node_id).is_some())
-        || (map.iter_undecided_transfers(shard_key))
+        || (map.iter_undecided_transfers(global_shard_id))
             .any(|(_, request)| request.added_node_id == Some(node_id))
 }
 
-async fn wait_for_replica(restores: &RestoreCoordinator, shard_key: ShardKey) -> Result<()> {
+async fn wait_for_replica(
+    restores: &RestoreCoordinator,
+    global_shard_id: GlobalShardId,
+) -> Result<()> {
     let node_id = restores.cluster.get_node_id();
     loop {
         let map = restores.cluster.load_map();
-        if !is_replica_expected(restores, &map, shard_key) {
+        if !is_replica_expected(restores, &map, global_shard_id) {
             return Err(Error::Unavailable(format!(
                 "The transfer of shard {} to peer {node_id} was aborted",
-                shard_key.shard_id
+                global_shard_id.shard_id
             )));
         }
         if map
-            .get_shard(shard_key)
+            .get_shard(global_shard_id)
             .is_some_and(|shard| shard.find_replica(node_id).is_some())
-            && get_local_replica(&restores.reconciler, shard_key)
+            && get_local_replica(&restores.reconciler, global_shard_id)
                 .is_some_and(|replica| replica.has_caught_up())
         {
             return Ok(());

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use liveshard_backup::Repository;
 use liveshard_cluster::Cluster;
-use liveshard_model::{Error, Result, ShardKey};
+use liveshard_model::{Error, GlobalShardId, Result};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::Replication;
 use liveshard_routing::{get_local_replica, may_be_replaced};
@@ -56,9 +56,9 @@ pub(crate) fn create_replica_error() -> Error {
 /// Returns the local replica once it has applied every entry that was committed before the call.
 pub(crate) async fn wait_for_current_replica(
     server: &SnapshotServer,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
 ) -> Result<Arc<ShardReplica>> {
-    let replica = get_local_replica(&server.reconciler, shard_key);
+    let replica = get_local_replica(&server.reconciler, global_shard_id);
     let replica = replica
         .filter(|replica| replica.has_caught_up())
         .ok_or_else(create_replica_error)?;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use liveshard_cluster::ReplicaReport;
-use liveshard_model::{Error, ReplicaCondition, ShardKey, SpaceLevel};
+use liveshard_model::{Error, GlobalShardId, ReplicaCondition, SpaceLevel};
 use liveshard_replica::ShardReplica;
 
 use crate::context::Context;
 
 /// Omits the replicas that are being opened.
-pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<ShardKey, ReplicaReport> {
+pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<GlobalShardId, ReplicaReport> {
     let map = context.cluster.load_map();
     let open_errors = context.open_errors.lock().clone();
     let mut reports = BTreeMap::new();

@@ -7,7 +7,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use liveshard_cluster::Cluster;
-use liveshard_model::{Error, NodeId, ReplicaId, ShardKey, TransferId};
+use liveshard_model::{Error, GlobalShardId, NodeId, ReplicaId, TransferId};
 use liveshard_replica::{ShardReplica, ShardTable};
 use liveshard_replication::Replication;
 use liveshard_runtime::Runtime;
@@ -61,18 +61,18 @@ impl DownloadPermits {
 }
 
 impl Context {
-    pub fn find_replica(&self, shard_key: ShardKey) -> Option<Arc<ShardReplica>> {
-        self.table.load().get(&shard_key).cloned()
+    pub fn find_replica(&self, global_shard_id: GlobalShardId) -> Option<Arc<ShardReplica>> {
+        self.table.load().get(&global_shard_id).cloned()
     }
 
-    pub fn find_durable_index(&self, shard_key: ShardKey) -> Option<u64> {
-        let replica = self.find_replica(shard_key)?;
+    pub fn find_durable_index(&self, global_shard_id: GlobalShardId) -> Option<u64> {
+        let replica = self.find_replica(global_shard_id)?;
         Some(replica.get_group().get_progress().durable_index)
     }
 
     /// Returns the other nodes with authoritative replicas, the preferred leader first.
-    pub fn list_peer_ids(&self, map: &ShardMap, shard_key: ShardKey) -> Vec<NodeId> {
-        let shard = map.get_shard(shard_key);
+    pub fn list_peer_ids(&self, map: &ShardMap, global_shard_id: GlobalShardId) -> Vec<NodeId> {
+        let shard = map.get_shard(global_shard_id);
         let mut node_ids = shard.map(|shard| shard.list_node_ids()).unwrap_or_default();
         node_ids.retain(|&node_id| node_id != self.cluster.get_node_id());
         node_ids

@@ -5,7 +5,7 @@
 use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use liveshard_model::{NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{GlobalShardId, NodeId, Result, TransferId};
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, BulkClass};
 use liveshard_shard_map::{ShardMap, Transfer};
@@ -36,8 +36,8 @@ pub(crate) fn register_handler(context: &Arc<Context>) {
 }
 
 /// The replica of a removed node has no files to lose.
-fn find_running_drop(map: &ShardMap, shard_key: ShardKey) -> Option<&Transfer> {
-    let transfer = map.get_shard(shard_key)?.transfer.as_ref()?;
+fn find_running_drop(map: &ShardMap, global_shard_id: GlobalShardId) -> Option<&Transfer> {
+    let transfer = map.get_shard(global_shard_id)?.transfer.as_ref()?;
     (transfer.is_running()
         && transfer.added.is_none()
         && !map.is_node_removed(transfer.removed?.node_id))
@@ -51,9 +51,9 @@ fn list_kept_node_ids(transfer: &Transfer) -> Vec<NodeId> {
 
 /// Each kept replica verifies itself, so a change of the leader repeats no read.
 pub(crate) async fn verify_during_drops(context: &Context, replica: &ShardReplica) -> Infallible {
-    let (cluster, shard_key) = (&context.cluster, replica.get_key());
+    let (cluster, global_shard_id) = (&context.cluster, replica.get_key());
     let find_drop_id = |map: &ShardMap| {
-        let transfer = find_running_drop(map, shard_key)?;
+        let transfer = find_running_drop(map, global_shard_id)?;
         (list_kept_node_ids(transfer).contains(&cluster.get_node_id())).then_some(transfer.id)
     };
     loop {
@@ -93,8 +93,9 @@ async fn verify_files(store: &ReplicaStore) -> Result<()> {
 }
 
 /// If the shard has a running drop, waits until a majority of the kept replicas is verified.
-pub(crate) async fn wait_for_verified_majority(context: &Context, shard_key: ShardKey) {
-    let Some(transfer) = find_running_drop(&context.cluster.load_map(), shard_key).cloned() else {
+pub(crate) async fn wait_for_verified_majority(context: &Context, global_shard_id: GlobalShardId) {
+    let Some(transfer) = find_running_drop(&context.cluster.load_map(), global_shard_id).cloned()
+    else {
         return;
     };
     let (request, node_ids) = (
@@ -110,7 +111,7 @@ pub(crate) async fn wait_for_verified_majority(context: &Context, shard_key: Sha
     let waits = FuturesUnordered::from_iter(node_ids.iter().copied().map(wait_for_node));
     // The replicas verify nothing once the dropped replica's node is removed.
     let is_obsolete = |map: &ShardMap| {
-        find_running_drop(map, shard_key).is_none_or(|current| current.id != transfer.id)
+        find_running_drop(map, global_shard_id).is_none_or(|current| current.id != transfer.id)
     };
     tokio::select! {
         biased;

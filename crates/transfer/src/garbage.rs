@@ -162,7 +162,8 @@ async fn remove_directory(
         let target = format_orphan_path(replica_id);
         tracing::warn!(%replica_id, "a retired replica may hold the last copy of writes; moving it to {}", target.display());
         move_durably(runtime, directory, &target).await?;
-    } else if origin.is_some_and(|origin| map.lacks_majority(origin.shard_key, is_reachable)) {
+    } else if origin.is_some_and(|origin| map.lacks_majority(origin.global_shard_id, is_reachable))
+    {
         return Ok(false);
     } else {
         tracing::info!(%replica_id, "deleting a retired replica");

@@ -52,7 +52,7 @@ pub(crate) struct Installer {
 
 /// Returns the running transfer that adds `target`.
 pub(crate) fn find_running_transfer(map: &ShardMap, target: Target) -> Option<&Transfer> {
-    let transfer = map.get_shard(target.shard_key)?.transfer.as_ref()?;
+    let transfer = map.get_shard(target.global_shard_id)?.transfer.as_ref()?;
     (transfer.is_running() && transfer.added?.replica_id == target.replica_id).then_some(transfer)
 }
 
@@ -99,15 +99,16 @@ impl Installer {
             false => Some(context.reinstall_permits.acquire().await),
         };
         // A learner that has missed the log would need as long to verify its files as to copy them.
-        let is_behind = (context.find_replica(self.target.shard_key)).is_some_and(|replica| {
-            replica
-                .get_group()
-                .get_status()
-                .required_checkpoint_index
-                .is_some()
-        });
+        let is_behind =
+            (context.find_replica(self.target.global_shard_id)).is_some_and(|replica| {
+                replica
+                    .get_group()
+                    .get_status()
+                    .required_checkpoint_index
+                    .is_some()
+            });
         if !(is_behind && self.is_transfer_target()) {
-            self.staging.forget_verified_files();
+            self.staging.clear_verified_files();
         }
         self.attempt_count += 1;
         self.adopt_requeued_files().await?;
@@ -135,7 +136,7 @@ impl Installer {
 
     async fn adopt_requeued_files(&self) -> Result<()> {
         let map = self.context.cluster.load_map();
-        if let Some(requeued) = map.find_requeued_transfer(self.target.shard_key) {
+        if let Some(requeued) = map.find_requeued_transfer(self.target.global_shard_id) {
             let replica_id = requeued.staged_replica.replica_id;
             // The supervisor of the retired replica may still be stopping.
             while self.context.stagings.lock().contains_key(&replica_id) {
@@ -162,7 +163,7 @@ impl Installer {
             PeerCheckpoint::acquire_lease(context, source_id, self.target, min_log_index).await?;
         let (log_index, size_bytes) = (manifest.get_log_index(), manifest.get_size_bytes());
         self.growth_bytes = None;
-        if context.find_replica(self.target.shard_key).is_some() {
+        if context.find_replica(self.target.global_shard_id).is_some() {
             let local_bytes = self.staging.measure_replica_bytes().await?;
             self.growth_bytes = Some(size_bytes.saturating_sub(local_bytes));
         }
@@ -185,8 +186,12 @@ impl Installer {
         let peers = checkpoint.create_source(&node_ids);
         let peers = Arc::new(peers.with_activity(activity.clone()));
         let download = async {
-            let source =
-                prepend_seed(&*context.snapshot_sources, self.target.shard_key, peers).await;
+            let source = prepend_seed(
+                &*context.snapshot_sources,
+                self.target.global_shard_id,
+                peers,
+            )
+            .await;
             self.codebooks =
                 copy_codebooks(context, &context.peer_permits, &source, &manifest).await?;
             self.staging
@@ -319,7 +324,13 @@ impl Installer {
                 cluster.get_node_id(),
                 self.attempt_count
             );
-            request_abort(&self.context, self.target.shard_key, transfer_id, &reason).await;
+            request_abort(
+                &self.context,
+                self.target.global_shard_id,
+                transfer_id,
+                &reason,
+            )
+            .await;
         }
         self.backoff.wait_for_retry().await;
     }
@@ -328,7 +339,9 @@ impl Installer {
     /// The preferred leader, which has the most foreground work, is otherwise last.
     fn list_sources(&self) -> Vec<NodeId> {
         let map = self.context.cluster.load_map();
-        let mut node_ids = self.context.list_peer_ids(&map, self.target.shard_key);
+        let mut node_ids = self
+            .context
+            .list_peer_ids(&map, self.target.global_shard_id);
         node_ids.reverse();
         let preferred_id =
             find_running_transfer(&map, self.target).and_then(|transfer| transfer.source_node_id);
@@ -342,9 +355,9 @@ impl Installer {
         reachable_ids
             .retain(|&node_id| self.context.transport.get_peer_status(node_id).is_reachable);
         if reachable_ids.is_empty() {
-            let shard_key = self.target.shard_key;
+            let global_shard_id = self.target.global_shard_id;
             return Err(Error::Unavailable(format!(
-                "no other replica of shard {shard_key} is reachable"
+                "no other replica of shard {global_shard_id} is reachable"
             )));
         }
         let resumed_id = self

@@ -12,7 +12,6 @@ mod conditions;
 mod context;
 mod cutover;
 mod drop_verification;
-mod forgotten_transfers;
 mod garbage;
 mod install_activity;
 mod installer;
@@ -31,6 +30,7 @@ mod stalls;
 mod supervisor;
 #[cfg(test)]
 mod test_files;
+mod unlogged_transfers;
 mod write_limits;
 
 pub use chunk_source::{ChunkSource, stream_chunks};

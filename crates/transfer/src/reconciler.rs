@@ -10,7 +10,8 @@ use arc_swap::{ArcSwap, Guard};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use liveshard_cluster::Cluster;
 use liveshard_model::{
-    ContentHash, NodeId, RecoveryOutcome, ReplicaId, Result, ShardKey, TransferId, TransferProgress,
+    ContentHash, GlobalShardId, NodeId, RecoveryOutcome, ReplicaId, Result, TransferId,
+    TransferProgress,
 };
 use liveshard_replica::ShardTable;
 use liveshard_replication::Replication;
@@ -99,11 +100,12 @@ impl Reconciler {
     /// Continues a shard that has lost its majority, and removes the nodes of its lost replicas.
     pub async fn recover_shard(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         source_node_id: Option<NodeId>,
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome> {
-        shard_recovery::recover_shard(&self.0, shard_key, source_node_id, accepts_data_loss).await
+        shard_recovery::recover_shard(&self.0, global_shard_id, source_node_id, accepts_data_loss)
+            .await
     }
 
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.

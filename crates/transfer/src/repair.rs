@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{Result, ShardKey};
+use liveshard_model::{GlobalShardId, Result};
 use liveshard_runtime::{Backoff, BulkClass};
 use liveshard_storage::{RecordDescriptor, ReplicaStore, StoredFile};
 use tokio::sync::watch;
@@ -51,7 +51,7 @@ pub(crate) async fn repair_files(
 }
 
 async fn repair_file(context: &Context, target: Target, file: &StoredFile) -> Result<()> {
-    let node_ids = context.list_peer_ids(&context.cluster.load_map(), target.shard_key);
+    let node_ids = context.list_peer_ids(&context.cluster.load_map(), target.global_shard_id);
     let source = PeerSource::from_replicas(context, target, &node_ids);
     restore_corrupt_chunks(context, &source, file).await
 }
@@ -79,22 +79,22 @@ pub(crate) async fn restore_corrupt_chunks(
 
 /// The last resort, for a replica that could not stage a checkpoint: it is the only one, or the others
 /// have corrupt files too.
-pub(crate) async fn repair_records(context: &Context, shard_key: ShardKey) {
-    let fetch = |descriptor| fetch_record(context, shard_key, descriptor);
-    if let Some(replica) = context.find_replica(shard_key)
+pub(crate) async fn repair_records(context: &Context, global_shard_id: GlobalShardId) {
+    let fetch = |descriptor| fetch_record(context, global_shard_id, descriptor);
+    if let Some(replica) = context.find_replica(global_shard_id)
         && let Err(error) = replica.get_store().rewrite_record_files(fetch).await
     {
-        tracing::error!(%shard_key, %error, "cannot rewrite a corrupt file; delete or upsert the points whose reads fail");
+        tracing::error!(shard_key = %global_shard_id, %error, "cannot rewrite a corrupt file; delete or upsert the points whose reads fail");
     }
 }
 
 async fn fetch_record(
     context: &Context,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     descriptor: RecordDescriptor,
 ) -> Option<Bytes> {
-    let (transport, request) = (&context.transport, ReadRecord(shard_key, descriptor));
-    let node_ids = context.list_peer_ids(&context.cluster.load_map(), shard_key);
+    let (transport, request) = (&context.transport, ReadRecord(global_shard_id, descriptor));
+    let node_ids = context.list_peer_ids(&context.cluster.load_map(), global_shard_id);
     for node_id in node_ids {
         if transport.get_peer_status(node_id).is_reachable
             && let Ok(Some(record)) =

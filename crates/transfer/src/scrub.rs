@@ -58,11 +58,11 @@ async fn scrub_replicas(context: &Context, interval: Duration) {
                 manifest_keys.push(key);
             }
         }
-        for shard_key in manifest_keys {
-            if let Some(replica) = context.find_replica(shard_key)
+        for global_shard_id in manifest_keys {
+            if let Some(replica) = context.find_replica(global_shard_id)
                 && let Err(error) = replica.get_store().scrub_manifest().await
             {
-                tracing::warn!(%shard_key, %error, "rewriting a corrupt manifest");
+                tracing::warn!(shard_key = %global_shard_id, %error, "rewriting a corrupt manifest");
             }
         }
         for file in files {

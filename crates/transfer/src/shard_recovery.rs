@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use liveshard_model::{Error, MapVersion, NodeId, RecoveryOutcome, Result, ShardKey};
+use liveshard_model::{Error, GlobalShardId, MapVersion, NodeId, RecoveryOutcome, Result};
 use liveshard_replication::{LogId, LogSummary};
 use liveshard_shard_map::{Command, NodeState, RecoverySource, Replica, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
@@ -85,11 +85,11 @@ async fn inspect_replica(
     request: InspectReplica,
 ) -> Result<ReplicaCondition> {
     let Target {
-        shard_key,
+        global_shard_id,
         replica_id,
     } = request.target;
     context.cluster.wait_for_version(request.map_version).await;
-    if let Some(replica) = context.find_replica(shard_key)
+    if let Some(replica) = context.find_replica(global_shard_id)
         && replica.get_group().get_member().replica_id == replica_id
     {
         let progress = replica.get_group().get_progress();
@@ -114,12 +114,12 @@ async fn inspect_replica(
 
 pub(crate) async fn recover_shard(
     context: &Context,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     source_node_id: Option<NodeId>,
     accepts_data_loss: bool,
 ) -> Result<RecoveryOutcome> {
     let cluster = &context.cluster;
-    let first_plan = plan_recovery(context, shard_key, source_node_id).await?;
+    let first_plan = plan_recovery(context, global_shard_id, source_node_id).await?;
     if let Some(node_id) = cluster.find_running_node(&first_plan.lost_node_ids).await? {
         return Err(Error::Unavailable(format!(
             "Peer {node_id} is running, but peer {} does not reach it. Repeat the request later, or \
@@ -136,18 +136,18 @@ pub(crate) async fn recover_shard(
     cluster
         .submit_command(Command::RemoveLostNodes(first_plan.lost_node_ids.clone()))
         .await?;
-    let plan = plan_recovery(context, shard_key, source_node_id).await?;
+    let plan = plan_recovery(context, global_shard_id, source_node_id).await?;
     if !plan
         .lost_node_ids
         .iter()
         .all(|id| first_plan.lost_node_ids.contains(id))
     {
         return Err(Error::Unavailable(format!(
-            "Another peer of shard {shard_key} became unreachable during the recovery"
+            "Another peer of shard {global_shard_id} became unreachable during the recovery"
         )));
     }
 
-    tracing::warn!(%shard_key, "the recovery {}", plan.describe_effects());
+    tracing::warn!(shard_key = %global_shard_id, "the recovery {}", plan.describe_effects());
     let source_node_id = match &plan.source {
         RecoverySource::Survivors(replicas) => Some(replicas[0].node_id),
         RecoverySource::Empty(_) => None,
@@ -171,7 +171,7 @@ pub(crate) async fn recover_shard(
 
 async fn plan_recovery(
     context: &Context,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     source_node_id: Option<NodeId>,
 ) -> Result<Plan> {
     let map = context.cluster.prepare_planning().await.map_err(|error| {
@@ -179,7 +179,10 @@ async fn plan_recovery(
             "{error}. If it has lost its majority, recover it first"
         ))
     })?;
-    let (shard, shard_id) = (map.require_shard(shard_key)?.clone(), shard_key.shard_id);
+    let (shard, shard_id) = (
+        map.require_shard(global_shard_id)?.clone(),
+        global_shard_id.shard_id,
+    );
     let (reachable_members, lost_members): (Vec<Replica>, Vec<Replica>) =
         shard.iter_members().partition(|member| {
             context
@@ -196,7 +199,7 @@ async fn plan_recovery(
     {
         let request = InspectReplica {
             target: Target {
-                shard_key,
+                global_shard_id,
                 replica_id,
             },
             map_version: map.version,

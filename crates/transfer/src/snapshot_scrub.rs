@@ -1,6 +1,6 @@
 //! Verifies the local files of a snapshot, and repairs them from the replicas that still have them.
 
-use liveshard_model::{ReplicaId, Result, ShardId, ShardKey, SnapshotId};
+use liveshard_model::{GlobalShardId, ReplicaId, Result, ShardId, SnapshotId};
 use liveshard_runtime::BulkClass;
 use liveshard_shard_map::{SnapshotContents, SnapshotPublication};
 use liveshard_storage::StoredFile;
@@ -51,7 +51,7 @@ async fn scrub_shard(
             result = result.and(
                 repair_file(
                     context,
-                    ShardKey {
+                    GlobalShardId {
                         collection_id,
                         shard_id,
                     },
@@ -64,14 +64,18 @@ async fn scrub_shard(
     result
 }
 
-async fn repair_file(context: &Context, shard_key: ShardKey, file: &StoredFile) -> Result<()> {
+async fn repair_file(
+    context: &Context,
+    global_shard_id: GlobalShardId,
+    file: &StoredFile,
+) -> Result<()> {
     file.truncate_appended_bytes().await?;
     // Includes this node, whose replica can have the same content in another inode.
     let node_ids =
-        (context.cluster.load_map().get_shard(shard_key)).map(|shard| shard.list_node_ids());
+        (context.cluster.load_map().get_shard(global_shard_id)).map(|shard| shard.list_node_ids());
     // A read without a lease does not depend on `replica_id`.
     let target = Target {
-        shard_key,
+        global_shard_id,
         replica_id: ReplicaId(0),
     };
     let source = PeerSource::from_replicas(context, target, &node_ids.unwrap_or_default());

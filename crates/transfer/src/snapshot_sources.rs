@@ -8,7 +8,9 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use liveshard_model::{CollectionId, ContentHash, Error, Result, ShardId, ShardKey, VectorName};
+use liveshard_model::{
+    CollectionId, ContentHash, Error, GlobalShardId, Result, ShardId, VectorName,
+};
 use liveshard_shard_map::SnapshotContents;
 use liveshard_storage::{FileDescriptor, Manifest};
 use parking_lot::Mutex;
@@ -43,19 +45,19 @@ pub trait SnapshotSources: Send + Sync {
     /// Returns the collection that `contents` was taken from.
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId>;
 
-    /// Returns an earlier state of the live shard `shard_key`, from which an install on this node
+    /// Returns an earlier state of the live shard `global_shard_id`, from which an install on this node
     /// takes the files that the shard still has.
-    async fn find_seed(&self, shard_key: ShardKey) -> Result<Option<ShardSnapshot>>;
+    async fn find_seed(&self, global_shard_id: GlobalShardId) -> Result<Option<ShardSnapshot>>;
 }
 
 /// Returns a source that prefers the shard's seed to `peers`. The manifest to install always comes
 /// from a replica, so the age of the seed affects only the share of the bytes that it supplies.
 pub(crate) async fn prepend_seed(
     sources: &dyn SnapshotSources,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     peers: Arc<dyn ChunkSource>,
 ) -> Arc<dyn ChunkSource> {
-    match apply_seed_timeout(sources.find_seed(shard_key)).await {
+    match apply_seed_timeout(sources.find_seed(global_shard_id)).await {
         Ok(Some(ShardSnapshot { manifest, source })) => {
             let hashes = manifest.iter_all_files().map(|file| file.hash).collect();
             Arc::new(SeededSource {

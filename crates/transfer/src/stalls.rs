@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use liveshard_model::{ShardKey, TransferId};
+use liveshard_model::{GlobalShardId, TransferId};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::Stage;
 use liveshard_shard_map::Command;
@@ -61,10 +61,11 @@ pub(crate) async fn abort_stalled_installs(context: Arc<Context>) {
             };
             change_times.insert(key, (progress, change_time));
             if change_time.elapsed() >= INSTALL_STALL_TIMEOUT {
-                let (node_id, (shard_key, transfer_id)) = (context.cluster.get_node_id(), key);
+                let (node_id, (global_shard_id, transfer_id)) =
+                    (context.cluster.get_node_id(), key);
                 let reason =
                     format!("Peer {node_id} made no progress for {INSTALL_STALL_TIMEOUT:?}");
-                request_abort(&context, shard_key, transfer_id, &reason).await;
+                request_abort(&context, global_shard_id, transfer_id, &reason).await;
             }
         }
     }
@@ -77,7 +78,7 @@ struct InstallProgress {
     durable_index: Option<u64>,
 }
 
-fn list_installs(context: &Context) -> Vec<((ShardKey, TransferId), InstallProgress)> {
+fn list_installs(context: &Context) -> Vec<((GlobalShardId, TransferId), InstallProgress)> {
     let map = context.cluster.load_map();
     let transfers = map
         .iter_transfers()
@@ -85,11 +86,11 @@ fn list_installs(context: &Context) -> Vec<((ShardKey, TransferId), InstallProgr
     let installs = transfers.filter_map(|transfer| {
         let staging = (context.stagings.lock().get(&transfer.added?.replica_id)?).clone();
         Some((
-            (transfer.shard_key, transfer.id),
+            (transfer.global_shard_id, transfer.id),
             InstallProgress {
                 copied_byte_count: staging.get_copied_byte_count(),
                 event_count: staging.get_activity().get_event_count(),
-                durable_index: context.find_durable_index(transfer.shard_key),
+                durable_index: context.find_durable_index(transfer.global_shard_id),
             },
         ))
     });
@@ -99,11 +100,11 @@ fn list_installs(context: &Context) -> Vec<((ShardKey, TransferId), InstallProgr
 /// The caller repeats a request that had no effect.
 pub(crate) async fn request_abort(
     context: &Context,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     transfer_id: TransferId,
     reason: &str,
 ) {
-    let command = Command::abort_transfer(shard_key, transfer_id, reason);
+    let command = Command::abort_transfer(global_shard_id, transfer_id, reason);
     let result = context.cluster.submit_command(command).await;
     tracing::warn!(
         transfer_id = transfer_id.0,

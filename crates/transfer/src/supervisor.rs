@@ -14,13 +14,13 @@ use crate::{
     context::Context,
     cutover::follow_map,
     drop_verification::verify_during_drops,
-    forgotten_transfers::detect_forgotten_transfers,
     garbage::wait_for_deletion_version,
     installer::{Installer, find_running_transfer},
     origin_recorder::OriginRecorder,
     peer::Target,
     repair::{repair_files, repair_records},
     staging::Staging,
+    unlogged_transfers::detect_unlogged_transfers,
 };
 
 /// Bounds the delay of a cutover whose target has restarted.
@@ -48,7 +48,7 @@ impl Supervisor {
         staging: Arc<Staging>,
     ) -> Self {
         let target = Target {
-            shard_key: shard.key,
+            global_shard_id: shard.key,
             replica_id: member.replica_id,
         };
         Self {
@@ -65,10 +65,10 @@ impl Supervisor {
 
     /// Returns once the map has retired the replica, and nothing writes to its directories.
     pub async fn supervise_replica(mut self) {
-        let (cluster, shard_key, member) =
+        let (cluster, global_shard_id, member) =
             (self.context.cluster.clone(), self.shard.key, self.member);
         let is_retired = |map: &ShardMap| {
-            map.get_shard(shard_key)
+            map.get_shard(global_shard_id)
                 .and_then(|shard| shard.find_member(member.node_id))
                 != Some(member)
         };
@@ -199,7 +199,7 @@ impl Supervisor {
                 // A replica is published only after it has written to the WAL (G8).
                 tracing::error!("the WAL has no log and no vote of the replica, so it is outdated");
                 if !context.replication.has_only_replica() {
-                    context.replication.mark_as_behind();
+                    context.replication.mark_as_rolled_back();
                     return pending().await;
                 }
                 context.replication.report_truncation();
@@ -221,7 +221,7 @@ impl Supervisor {
         let requeued = context
             .cluster
             .load_map()
-            .find_requeued_transfer(target.shard_key);
+            .find_requeued_transfer(target.global_shard_id);
         if requeued.is_none_or(|requeued| requeued.staged_replica != self.member) {
             self.staging.discard_files().await?;
         }
@@ -237,7 +237,7 @@ impl Supervisor {
         let manifest = tokio::select! {
             biased;
             never = recorder.follow_changes() => match never {},
-            never = detect_forgotten_transfers(&context, replica) => match never {},
+            never = detect_unlogged_transfers(&context, replica) => match never {},
             never = follow_map(&context, replica) => match never {},
             never = verify_during_drops(&context, replica) => match never {},
             never = repair_files(&context, target, replica.get_store(), &needs_checkpoint) => match never {},
@@ -377,7 +377,7 @@ impl Supervisor {
 }
 
 fn is_authoritative(map: &ShardMap, target: Target) -> bool {
-    map.get_shard(target.shard_key).is_some_and(|shard| {
+    map.get_shard(target.global_shard_id).is_some_and(|shard| {
         (shard.replicas.iter()).any(|replica| replica.replica_id == target.replica_id)
     })
 }

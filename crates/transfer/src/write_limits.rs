@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
-use liveshard_model::{CollectionId, ShardKey};
+use liveshard_model::{CollectionId, GlobalShardId};
 use liveshard_runtime::RateLimiter;
 use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
@@ -26,7 +26,7 @@ const MEMORY_BYTES_PER_DELAYED_BYTE: usize = 128;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 /// A smaller write counts as this size, which bounds the number of delayed writes.
 const MIN_DELAYED_WRITE_BYTES: usize = 64 << 10;
-const OUTPACED_REASON: &str = "The shard's writes outpace the copy, although they are delayed. Raise the throttle, or slow the writers";
+const WRITE_RATE_ABORT_REASON: &str = "The shard's writes outpace the copy, although they are delayed. Raise the throttle, or slow the writers";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct WriteLimit {
@@ -36,7 +36,7 @@ pub(crate) struct WriteLimit {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct LimitWrites(ShardKey, WriteLimit);
+struct LimitWrites(GlobalShardId, WriteLimit);
 
 impl Message for LimitWrites {
     const NAME: &'static str = "transfer.limit_writes";
@@ -52,7 +52,7 @@ struct ActiveLimit {
 
 /// The limits of all shards of the cluster.
 pub struct WriteLimits {
-    limits: ArcSwap<BTreeMap<ShardKey, ActiveLimit>>,
+    limits: ArcSwap<BTreeMap<GlobalShardId, ActiveLimit>>,
     max_delayed_bytes: usize,
     /// One permit per byte of a delayed command.
     delay_permits: Semaphore,
@@ -74,13 +74,13 @@ impl WriteLimits {
     }
 
     /// Returns the longest time that `delay_write` currently takes.
-    pub fn get_max_delay(&self, shard_key: ShardKey) -> Duration {
-        (self.limits.load().get(&shard_key)).map_or(Duration::ZERO, |limit| limit.max_delay)
+    pub fn get_max_delay(&self, global_shard_id: GlobalShardId) -> Duration {
+        (self.limits.load().get(&global_shard_id)).map_or(Duration::ZERO, |limit| limit.max_delay)
     }
 
     /// The shard's leader calls it before it proposes a command of `byte_count` bytes.
-    pub async fn delay_write(&self, shard_key: ShardKey, byte_count: usize) {
-        let limit = self.limits.load().get(&shard_key).cloned();
+    pub async fn delay_write(&self, global_shard_id: GlobalShardId, byte_count: usize) {
+        let limit = self.limits.load().get(&global_shard_id).cloned();
         let permit_count = byte_count.clamp(MIN_DELAYED_WRITE_BYTES, self.max_delayed_bytes) as u32;
         if let Some(limit) = limit
             && let Ok(_permits) = self.delay_permits.try_acquire_many(permit_count)
@@ -89,10 +89,11 @@ impl WriteLimits {
         }
     }
 
-    fn renew_limit(&self, LimitWrites(shard_key, limit): LimitWrites) {
-        let limiter = (self.limits.load().get(&shard_key)).map(|active| active.limiter.clone());
+    fn renew_limit(&self, LimitWrites(global_shard_id, limit): LimitWrites) {
+        let limiter =
+            (self.limits.load().get(&global_shard_id)).map(|active| active.limiter.clone());
         if limiter.is_none() {
-            tracing::warn!(%shard_key, ?limit, "delaying upserts, because they outpace a copy");
+            tracing::warn!(shard_key = %global_shard_id, ?limit, "delaying upserts, because they outpace a copy");
         }
         let active = ActiveLimit {
             limiter: limiter.unwrap_or_default(),
@@ -102,7 +103,7 @@ impl WriteLimits {
         (active.limiter).set_rate(Some(limit.bytes_per_second.max(1) as f64));
         self.limits.rcu(|limits| {
             let mut limits = BTreeMap::clone(limits);
-            limits.insert(shard_key, active.clone());
+            limits.insert(global_shard_id, active.clone());
             limits
         });
     }
@@ -172,7 +173,7 @@ async fn maintain_limits(context: Arc<Context>) {
                 if let Some(transfer_id) = move_id.filter(|_| activity.exceeds_move_limit()) {
                     let (runtime, context, key) = (&context.runtime, context.clone(), shard.key);
                     let abort = async move {
-                        request_abort(&context, key, transfer_id, OUTPACED_REASON).await
+                        request_abort(&context, key, transfer_id, WRITE_RATE_ABORT_REASON).await
                     };
                     runtime.spawn_task(abort).detach();
                     continue;
@@ -206,7 +207,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn delayed_writes_are_bounded_in_size_and_number() {
-        let shard_key = ShardKey {
+        let global_shard_id = GlobalShardId {
             collection_id: CollectionId(1),
             shard_id: ShardId(0),
         };
@@ -215,11 +216,11 @@ mod tests {
             max_delay: Duration::from_secs(3600),
         };
         let limits = WriteLimits::new(8 << 30);
-        limits.renew_limit(LimitWrites(shard_key, limit));
-        limits.delay_write(shard_key, 1000).await;
+        limits.renew_limit(LimitWrites(global_shard_id, limit));
+        limits.delay_write(global_shard_id, 1000).await;
         for (byte_count, delayed_count) in [(1 << 20, 64), (100, 1024)] {
             let mut writes = Vec::from_iter(
-                (0..2000).map(|_| Box::pin(limits.delay_write(shard_key, byte_count))),
+                (0..2000).map(|_| Box::pin(limits.delay_write(global_shard_id, byte_count))),
             );
             writes.retain_mut(|write| tokio::task::unconstrained(write).now_or_never().is_none());
             assert_eq!(writes.len(), delayed_count);

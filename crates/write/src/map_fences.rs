@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_cluster::Cluster;
-use liveshard_model::{Error, MapVersion, ShardKey};
+use liveshard_model::{Error, GlobalShardId, MapVersion};
 use liveshard_replica::ShardCommand;
 use liveshard_routing::{CollectionError, ResolvedCollection};
 use liveshard_runtime::{Runtime, Task};
@@ -24,7 +24,7 @@ pub async fn fence_collection(
     proposer: &Proposer,
     collection: Arc<Collection>,
     version: MapVersion,
-) -> Vec<(ShardKey, Error)> {
+) -> Vec<(GlobalShardId, Error)> {
     let resolved = &ResolvedCollection::from_collection(collection);
     let proposals = resolved.collection.shards.iter().map(|shard| async move {
         let (shard_id, command) = (shard.key.shard_id, ShardCommand::RaiseMinimumMapVersion(version));
@@ -46,7 +46,7 @@ pub async fn fence_collection(
 /// Proposes the fences that the shards led by this node lack, because their coordinator crashed or
 /// the shard had no quorum.
 pub async fn complete_fences(runtime: Runtime, cluster: Cluster, reconciler: Reconciler) {
-    let mut proposals = BTreeMap::<ShardKey, Task<()>>::new();
+    let mut proposals = BTreeMap::<GlobalShardId, Task<()>>::new();
     loop {
         sleep(SCAN_INTERVAL).await;
         proposals.retain(|_, task| !task.is_finished());

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_cluster::Cluster;
-use liveshard_model::{Error, NodeId, PointId, ShardId, ShardKey};
+use liveshard_model::{Error, GlobalShardId, NodeId, PointId, ShardId};
 use liveshard_replica::{ShardCommand, ShardResponse};
 use liveshard_replication::{ProposeError, Replication};
 use liveshard_routing::{
@@ -35,7 +35,7 @@ pub struct Proposer {
     reconciler: Reconciler,
     server: Arc<ProposalServer>,
     /// The node that last accepted a proposal for each shard.
-    leader_hints: Mutex<BTreeMap<ShardKey, NodeId>>,
+    leader_hints: Mutex<BTreeMap<GlobalShardId, NodeId>>,
 }
 
 impl Proposer {
@@ -70,20 +70,20 @@ pub async fn propose_to_shard(
 ) -> CollectionResult<(u64, Vec<PointId>)> {
     proposer.runtime.pass_failpoint("node.propose").await;
     let request_lease = proposer.replication.allocate_request_id();
-    let shard_key = ShardKey {
+    let global_shard_id = GlobalShardId {
         collection_id: resolved.collection.id,
         shard_id,
     };
     let proposal = Proposal {
-        shard_key,
+        global_shard_id,
         request_id: request_lease.get_id(),
         is_growth: command.is_growth(),
         command: command.to_bytes(),
     };
     drop(command);
-    let cached_hint = proposer.leader_hints.lock().get(&shard_key).copied();
+    let cached_hint = proposer.leader_hints.lock().get(&global_shard_id).copied();
     let extra_time = TRANSMISSION_TIME_PER_MIB * (proposal.command.len() >> 20) as u32
-        + (proposer.reconciler.get_write_limits()).get_max_delay(shard_key);
+        + (proposer.reconciler.get_write_limits()).get_max_delay(global_shard_id);
     let (mut hint, mut backoff, mut may_take_effect) = (
         cached_hint,
         ShardBackoff::with_extra_time(extra_time),
@@ -108,7 +108,7 @@ pub async fn propose_to_shard(
         let failure = match send_proposal(proposer, node_id, &proposal, attempt_timeout).await {
             Ok((index, response)) => {
                 if cached_hint != Some(node_id) {
-                    store_leader_hint(proposer, shard_key, node_id);
+                    store_leader_hint(proposer, global_shard_id, node_id);
                 }
                 return match response {
                     ShardResponse::Applied => Ok((index, Vec::new())),
@@ -204,9 +204,9 @@ async fn send_proposal(
         .map_err(|_| ProposalFailure::Timeout)?
 }
 
-fn store_leader_hint(proposer: &Proposer, shard_key: ShardKey, node_id: NodeId) {
+fn store_leader_hint(proposer: &Proposer, global_shard_id: GlobalShardId, node_id: NodeId) {
     let mut hints = proposer.leader_hints.lock();
-    if hints.insert(shard_key, node_id).is_none() {
+    if hints.insert(global_shard_id, node_id).is_none() {
         let map = proposer.cluster.load_map();
         hints.retain(|key, _| map.collections.contains_key(&key.collection_id));
     }

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use liveshard_cluster::MAJORITY_WINDOW;
-use liveshard_model::{Error, MapVersion, Result, ShardKey};
+use liveshard_model::{Error, GlobalShardId, MapVersion, Result};
 use liveshard_routing::list_unconfirmed_nodes;
 use liveshard_shard_map::{Command, Shard, ShardMap};
 use tokio::time::sleep;
@@ -69,7 +69,7 @@ async fn fence_rebind(proposer: &Proposer, version: MapVersion, force: bool) -> 
 /// complete the node majority of an older map for the removed nodes, and use their replicas.
 async fn find_skip_refusal<'a>(
     proposer: &Proposer,
-    failures: &'a [(ShardKey, Error)],
+    failures: &'a [(GlobalShardId, Error)],
 ) -> Option<(String, &'a Error)> {
     let map = proposer.cluster.load_map();
     let quorum_failure = (failures.iter())

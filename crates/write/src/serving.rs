@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
-use liveshard_model::ShardKey;
+use liveshard_model::GlobalShardId;
 use liveshard_replica::ShardResponse;
 use liveshard_replication::{ProposeError, RequestId};
 use liveshard_routing::{get_local_replica, may_be_replaced};
@@ -18,7 +18,7 @@ use crate::{flush_pressure::wait_for_admission, space_admission::reserve_write_s
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Proposal {
-    pub shard_key: ShardKey,
+    pub global_shard_id: GlobalShardId,
     pub request_id: RequestId,
     /// A serialized `ShardCommand`.
     pub command: Bytes,
@@ -106,15 +106,18 @@ pub(crate) async fn propose_locally(
     server: &ProposalServer,
     proposal: &Proposal,
 ) -> ProposalResult {
-    let replica = get_local_replica(&server.reconciler, proposal.shard_key)
+    let replica = get_local_replica(&server.reconciler, proposal.global_shard_id)
         .ok_or(ProposalFailure::NotOpen)?;
-    let (limits, shard_key) = (server.reconciler.get_write_limits(), proposal.shard_key);
-    if proposal.is_growth && limits.is_collection_limited(shard_key.collection_id) {
+    let (limits, global_shard_id) = (
+        server.reconciler.get_write_limits(),
+        proposal.global_shard_id,
+    );
+    if proposal.is_growth && limits.is_collection_limited(global_shard_id.collection_id) {
         let mut statuses = replica.get_group().subscribe_status();
         tokio::select! {
             biased;
             _ = statuses.wait_for(|status| !status.is_leader || status.is_stopped) => {}
-            () = limits.delay_write(shard_key, proposal.command.len()) => {}
+            () = limits.delay_write(global_shard_id, proposal.command.len()) => {}
         }
     }
     let _admission = match proposal.is_growth {

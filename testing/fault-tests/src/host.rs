@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liveshard_model::{Error, NodeId, Result, Service, ShardKey};
+use liveshard_model::{Error, GlobalShardId, NodeId, Result, Service};
 use liveshard_node::{Exit, Node, NodeOptions};
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::RequestScope;
@@ -115,11 +115,11 @@ impl Host {
         Some(self.get_node().get_cluster()?.load_map())
     }
 
-    /// Returns the replica or learner of `shard_key` that runs on this host.
-    pub fn find_replica(&self, shard_key: ShardKey) -> Option<Arc<ShardReplica>> {
+    /// Returns the replica or learner of `global_shard_id` that runs on this host.
+    pub fn find_replica(&self, global_shard_id: GlobalShardId) -> Option<Arc<ShardReplica>> {
         let table = self.get_node().get_reconciler()?.load_table();
         table
-            .get(&shard_key)
+            .get(&global_shard_id)
             .filter(|_| self.machine.is_running())
             .cloned()
     }

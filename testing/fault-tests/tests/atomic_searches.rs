@@ -39,7 +39,7 @@ fn generate_vector(simulation: &Simulation) -> Vector {
         .collect()
 }
 
-fn list_first_shard_keys(cluster: &TestCluster, key_count: usize) -> Vec<u64> {
+fn list_first_global_shard_ids(cluster: &TestCluster, key_count: usize) -> Vec<u64> {
     let collection = cluster.get_collection(NAME);
     let keys = (0..)
         .filter(|&key| collection.route_point(PointId::Integer(key)).key.shard_id == ShardId(0));
@@ -131,7 +131,7 @@ fn search_that_is_repeated_without_reduced_limits_is_atomic() {
     for effort in [SearchEffort::Default, SearchEffort::Exact] {
         run_simulation(1, async move |simulation| {
             let cluster = start_cluster(&simulation, 3, 3).await;
-            let keys = list_first_shard_keys(&cluster, 30);
+            let keys = list_first_global_shard_ids(&cluster, 30);
             let create_query = |vector| QueryRequest {
                 effort,
                 ..QueryRequest::new(QueryTarget::from_vector(vector), 10)
@@ -194,7 +194,7 @@ fn check_searches_beside_insertions(
     run_simulation(1, async move |simulation| {
         let cluster = start_cluster(&simulation, host_count, host_count as u32).await;
         let (keys, vector) = (
-            list_first_shard_keys(&cluster, 30 + static_count),
+            list_first_global_shard_ids(&cluster, 30 + static_count),
             generate_vector(&simulation),
         );
         let (keys, static_keys) = keys.split_at(30);
@@ -260,7 +260,7 @@ fn coalesced_searches_have_all_or_none_of_an_insertion() {
 async fn count_reads_between_updates(simulation: &Simulation, limit: usize) -> usize {
     let cluster = TestCluster::start(simulation, 3).await;
     create_collection(&cluster, 3).await;
-    let keys = list_first_shard_keys(&cluster, 30);
+    let keys = list_first_global_shard_ids(&cluster, 30);
     let upsert = create_upsert(&keys, || generate_vector(simulation));
     write_points(&cluster, upsert).await;
     // A read starts again while any shard is not ready.

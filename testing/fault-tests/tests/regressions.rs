@@ -183,7 +183,7 @@ fn disk_from_before_a_collection_does_not_found_its_shard_again() {
             [0, 1, 2].map(|index| cluster.get_host(index));
         let image = rolled_back_host.machine.get_disk().save_image();
         let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
-        // The lagging host caches the map, and loses the stamps that would expose the rollback.
+        // The lagging host caches the map, and loses the watermarks that would expose the rollback.
         sleep(Duration::from_millis(500)).await;
         lagging_host.machine.cut_power();
         workload
@@ -226,7 +226,7 @@ fn disk_of_a_former_sole_voter_does_not_elect_itself() {
         cluster.wait_for_convergence().await;
         workload.load_static_points(10).await;
 
-        // The peers crash before they have saved the stamps that would expose the rollback.
+        // The peers crash before they have saved the watermarks that would expose the rollback.
         cluster.list_hosts().iter().for_each(Host::restart_process);
         monitor.record_disk_loss(cluster.get_collection(NAME).shards[0].replicas[0].node_id);
         restart_with_image(&host, &image);
@@ -238,7 +238,7 @@ fn disk_of_a_former_sole_voter_does_not_elect_itself() {
 async fn hide_rollback(simulation: &Simulation) -> (TestCluster, Workload, [Host; 2]) {
     let cluster = TestCluster::start(simulation, 4).await;
     let voters = cluster.load_latest_map().metadata_group.voters.clone();
-    let (voter_hosts, witnesses): (Vec<_>, Vec<_>) =
+    let (voter_hosts, observers): (Vec<_>, Vec<_>) =
         (cluster.list_hosts().into_iter()).partition(|host| {
             voters
                 .iter()
@@ -253,10 +253,10 @@ async fn hide_rollback(simulation: &Simulation) -> (TestCluster, Workload, [Host
     temporary.delete_collection(host, &[]).await.unwrap();
     sleep(Duration::from_secs(5)).await;
 
-    // Only the isolated node keeps the stamps that expose the rollback.
+    // Only the isolated node keeps the watermarks that expose the rollback.
     simulation
         .get_network()
-        .isolate_nodes([&witnesses[0].machine]);
+        .isolate_nodes([&observers[0].machine]);
     for peer in &voter_hosts[1..] {
         let runtime = peer.machine.get_runtime();
         runtime
@@ -271,7 +271,7 @@ async fn hide_rollback(simulation: &Simulation) -> (TestCluster, Workload, [Host
     let workload = Workload::create_collection(&cluster, NAME, 3, 2).await;
     workload.load_static_points(10).await;
     assert!(cluster.load_latest_map().iter_node_members(node_id).count() > 0);
-    (cluster, workload, [host.clone(), witnesses[0].clone()])
+    (cluster, workload, [host.clone(), observers[0].clone()])
 }
 
 #[test]
@@ -281,7 +281,7 @@ fn old_disk_that_is_detected_late_keeps_its_new_replicas() {
         let node_id = host.get_node_id();
         simulation.get_network().heal_partitions();
         sleep(Duration::from_secs(5)).await;
-        // The peers must also accept the next process, whose WAL is still below the old stamp.
+        // The peers must also accept the next process, whose WAL is still below the old watermark.
         host.restart_process();
         sleep(Duration::from_secs(5)).await;
         workload.finish_and_check().await;
@@ -290,8 +290,8 @@ fn old_disk_that_is_detected_late_keeps_its_new_replicas() {
 }
 
 #[test]
-fn repaired_disk_is_accepted_after_a_power_loss_of_its_witness() {
-    // A node saves the stamps of its peers every two seconds.
+fn repaired_disk_is_accepted_after_a_power_loss_of_its_observer() {
+    // A node saves the watermarks of its peers every two seconds.
     for phase_seconds in [0, 1] {
         run_simulation(1, async |simulation| {
             let (cluster, _, hosts) = hide_rollback(&simulation).await;

@@ -230,14 +230,14 @@ impl ClientConnection {
     pub async fn run_protocol(&self, protocol: impl Future<Output = ()>) {
         let mut protocol = pin!(protocol);
         let mut permits = PollSemaphore::new(self.clients.poll_permits.clone());
-        let poll_in_turn = poll_fn(|context| {
+        let poll_serially = poll_fn(|context| {
             let mut _permit = None;
             if self.is_anonymous() {
                 _permit = ready!(permits.poll_acquire(context));
             }
             protocol.as_mut().poll(context)
         });
-        self.eviction.run_until_cancelled(poll_in_turn).await;
+        self.eviction.run_until_cancelled(poll_serially).await;
         self.clients.connections.lock().remove_entry(self.id);
     }
 }

@@ -32,7 +32,7 @@ impl Cluster {
         if (maps.iter().tuple_combinations()).all(|(map, other)| are_forks_compatible(map, other)) {
             return Ok(());
         }
-        self.client.replication.mark_as_behind();
+        self.client.replication.mark_as_rolled_back();
         Err(Error::Unavailable(
             "The metadata log and a shard map have other voters, or give one id to two objects"
                 .into(),
@@ -87,7 +87,7 @@ impl Cluster {
         };
         tokio::select! {
             biased;
-            _ = rejoin_condition => return replication.mark_as_behind(),
+            _ = rejoin_condition => return replication.mark_as_rolled_back(),
             () = acceptance => {}
         }
         let mut backoff = Backoff::for_background();

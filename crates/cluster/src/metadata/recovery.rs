@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, RecoveryId, RecoveryOutcome, Result, ShardKey};
+use liveshard_model::{Error, GlobalShardId, NodeId, RecoveryId, RecoveryOutcome, Result};
 use liveshard_replication::{Configuration, LogSummary, Stage};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap, create_recovered_map};
@@ -57,7 +57,7 @@ struct Survivor {
     map: Arc<ShardMap>,
     reachable_ids: BTreeSet<NodeId>,
     /// The effective configuration of each running shard replica.
-    configurations: Vec<(ShardKey, Replica, Arc<Configuration>)>,
+    configurations: Vec<(GlobalShardId, Replica, Arc<Configuration>)>,
 }
 
 /// Returns the voters of each shard whose replicas have acted on a version after `map`. They may have
@@ -66,25 +66,25 @@ struct Survivor {
 fn collect_logged_voters(
     map: &ShardMap,
     survivors: &[Survivor],
-) -> BTreeMap<ShardKey, Vec<Replica>> {
+) -> BTreeMap<GlobalShardId, Vec<Replica>> {
     let reports = survivors
         .iter()
         .flat_map(|survivor| &survivor.configurations);
-    let later_configurations = reports.filter_map(|(shard_key, replica, configuration)| {
+    let later_configurations = reports.filter_map(|(global_shard_id, replica, configuration)| {
         let origin = configuration.origin?;
-        let shard = map.get_shard(*shard_key)?;
+        let shard = map.get_shard(*global_shard_id)?;
         let is_member = shard.find_member(replica.node_id) == Some(*replica);
         let voters = Vec::from_iter(configuration.voters.iter().map(|voter| Replica {
             replica_id: voter.replica_id,
             node_id: voter.node_id,
         }));
         // A replica acts only on a committed decision, whereas `map` can have an uncommitted one.
-        let is_decision_overruled = shard.transfer.as_ref().is_some_and(|transfer| {
+        let is_decision_superseded = shard.transfer.as_ref().is_some_and(|transfer| {
             configuration.get_stage(transfer.id) == Some(Stage::Finished)
                 && (transfer.is_running() || shard.replicas != voters)
         });
-        (is_member && (origin.map_version > map.version || is_decision_overruled))
-            .then_some((origin.map_version, (*shard_key, voters)))
+        (is_member && (origin.map_version > map.version || is_decision_superseded))
+            .then_some((origin.map_version, (*global_shard_id, voters)))
     });
     // The last entry of a shard replaces its earlier ones.
     later_configurations

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::quorum_loss::METADATA_RECOVERY;
 use crate::{
-    Cluster, Membership, forgotten_voters::AwaitedPeer, log_damage::LogDamage,
-    lost_nodes::is_removal_committed, metadata::find_absent_majority, removals::RemovalRisks,
+    Cluster, Membership, log_damage::LogDamage, lost_nodes::is_removal_committed,
+    metadata::find_absent_majority, removals::RemovalRisks, unknown_voters::AwaitedPeer,
 };
 
 /// Exceeds the timeout of the probes that the handler may send.
@@ -60,7 +60,7 @@ impl Cluster {
         node_ids.retain(|&node_id| !self.removal_requests.has_accepted_request(node_id));
         let mut peers = node_ids.into_iter().map(AwaitedPeer::Member).collect_vec();
         if self.is_sole_voter_waiting() {
-            peers.extend(self.list_objections().await);
+            peers.extend(self.probe_awaited_peers().await);
         }
         peers.into_iter().sorted().dedup().collect()
     }
@@ -136,7 +136,7 @@ impl Cluster {
             AwaitedPeer::NewerMapAddress(address) => {
                 (None, Some(address), (OLD_DISK_ADVICE.into(), None))
             }
-            AwaitedPeer::ForgottenMember(node_id) => {
+            AwaitedPeer::UnknownMember(node_id) => {
                 (Some(node_id), None, (OLD_DISK_ADVICE.into(), None))
             }
         };
@@ -171,10 +171,10 @@ impl Cluster {
             );
             return (advice, None);
         };
-        let advice = match risks.find_objection(node_id) {
+        let advice = match risks.describe_removal_risk(node_id) {
             None => format!("Start peer {node_id}, which loses nothing. If it is lost, remove it"),
-            Some(objection) => format!(
-                "Start peer {node_id} and all other unreachable peers: {objection}. If they are \
+            Some(reason) => format!(
+                "Start peer {node_id} and all other unreachable peers: {reason}. If they are \
                  lost, make sure that they are stopped, and recover without them"
             ),
         };

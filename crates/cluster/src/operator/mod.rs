@@ -9,7 +9,7 @@ mod quorum_loss;
 use std::sync::Arc;
 
 use liveshard_model::{
-    ClusterOperation, ClusterOverview, Error, NodeId, Result, ShardKey, TransferPlan,
+    ClusterOperation, ClusterOverview, Error, GlobalShardId, NodeId, Result, TransferPlan,
 };
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Command, OperationCommand, Planner, Shard, ShardMap, TransferRequest};
@@ -82,9 +82,9 @@ impl Cluster {
     }
 
     /// Applies `Planner::check_working_majority` to the transfer of a shard, with fresh reports.
-    pub async fn confirm_replica_drop(&self, shard_key: ShardKey) -> Result<()> {
+    pub async fn confirm_replica_drop(&self, global_shard_id: GlobalShardId) -> Result<()> {
         let map = self.load_map();
-        let shard = map.require_shard(shard_key)?.clone();
+        let shard = map.require_shard(global_shard_id)?.clone();
         let request = (shard.transfer.as_ref()).map(|transfer| transfer.to_request());
         let Some(request) = request.filter(|request| request.added_node_id.is_none()) else {
             return Ok(());

@@ -1,8 +1,8 @@
 //! Describes the nodes, shards and transfers of a map for operators.
 
 use liveshard_model::{
-    ClusterOverview, DiskWait, ImpairedReplica, NodeId, NodeOverview, PlacementProblem,
-    PlannedTransfer, ReplicaCondition, ShardKey, ShardOverview, TransferOverview,
+    ClusterOverview, DiskWait, GlobalShardId, ImpairedReplica, NodeId, NodeOverview,
+    PlacementProblem, PlannedTransfer, ReplicaCondition, ShardOverview, TransferOverview,
 };
 use liveshard_shard_map::{NodeState, Planner, Shard, TransferCause, TransferRequest};
 use liveshard_transport::Transport;
@@ -120,14 +120,14 @@ pub(super) fn describe_request(planner: Planner, request: &TransferRequest) -> P
         TransferCause::Rebalance => "rebalance",
     };
     PlannedTransfer {
-        collection_name: get_collection_name(planner, request.shard_key),
-        shard_id: request.shard_key.shard_id,
+        collection_name: get_collection_name(planner, request.global_shard_id),
+        shard_id: request.global_shard_id.shard_id,
         removed_peer_id: request.removed_node_id,
         added_peer_id: request.added_node_id,
         cause: cause.to_owned(),
         total_bytes: request
             .added_node_id
-            .map_or(0, |_| get_shard_bytes(planner, request.shard_key)),
+            .map_or(0, |_| get_shard_bytes(planner, request.global_shard_id)),
     }
 }
 
@@ -139,11 +139,11 @@ pub(super) fn describe_problem(planner: Planner, shard: &Shard) -> Option<Placem
     })
 }
 
-fn get_collection_name(planner: Planner, key: ShardKey) -> String {
+fn get_collection_name(planner: Planner, key: GlobalShardId) -> String {
     planner.map.collections[&key.collection_id].name.clone()
 }
 
-fn get_shard_bytes(planner: Planner, key: ShardKey) -> u64 {
+fn get_shard_bytes(planner: Planner, key: GlobalShardId) -> u64 {
     planner
         .observations
         .shard_byte_counts

@@ -16,7 +16,7 @@ async fn wait_for_transfer(host: &Host) -> Transfer {
 async fn end_transfer(host: &Host, transfer: &Transfer, decision: TransferEvent) {
     for event in [decision, TransferEvent::Retire] {
         let command = Command::AdvanceTransfer {
-            shard_key: transfer.shard_key,
+            global_shard_id: transfer.global_shard_id,
             transfer_id: transfer.id,
             event,
         };
@@ -65,13 +65,13 @@ fn a_failing_rebuild_is_retried_with_exponential_backoff() {
         )
         .await
         .unwrap();
-        let shard_key = host.load_map().iter_shards().next().unwrap().key;
+        let global_shard_id = host.load_map().iter_shards().next().unwrap().key;
         let report = liveshard_cluster::ReplicaReport {
             size_bytes: 0,
             condition: ReplicaCondition::Healthy,
         };
         for host in &harness.hosts[..2] {
-            (host.get_cluster()).set_report_source(move || [(shard_key, report)].into());
+            (host.get_cluster()).set_report_source(move || [(global_shard_id, report)].into());
         }
         harness.hosts[2].restart_with_empty_disk();
         for expected_delay_s in [0, 1, 2, 4, 8] {
@@ -116,14 +116,14 @@ fn a_move_is_admitted_by_the_reported_disk_space() {
             .unwrap()
             .1
             .clone();
-        let shard_key = shard.key;
+        let global_shard_id = shard.key;
         let report = liveshard_cluster::ReplicaReport {
             size_bytes: 1_000_000_000,
             condition: ReplicaCondition::Healthy,
         };
         for host in &harness.hosts {
             host.get_cluster()
-                .set_report_source(move || [(shard_key, report)].into());
+                .set_report_source(move || [(global_shard_id, report)].into());
         }
         let target = (harness.hosts.iter())
             .find(|host| shard.find_replica(host.get_node_id()).is_none())
@@ -133,9 +133,9 @@ fn a_move_is_admitted_by_the_reported_disk_space() {
             to_node_id: target.get_node_id(),
         };
         let request_move = || {
-            host.run_request(
-                |cluster| async move { cluster.change_shard(shard_key, operation).await },
-            )
+            host.run_request(|cluster| async move {
+                cluster.change_shard(global_shard_id, operation).await
+            })
         };
 
         target.node.get_disk().set_capacity(Some(1_000_000_000));

@@ -44,11 +44,11 @@ struct PreVoteRound {
 impl Raft {
     /// Returns the leader, or else the candidate that is about to become the leader.
     pub fn get_leader_hint(&self) -> Option<Member> {
-        let is_promising = |candidate: &Member| {
+        let is_viable = |candidate: &Member| {
             *candidate != self.member && self.is_live(*candidate) && !self.has_committed_in_term()
         };
         self.get_leader()
-            .or(self.hard_state.voted_for.filter(is_promising))
+            .or(self.hard_state.voted_for.filter(is_viable))
     }
 
     pub(super) fn is_candidate(&self) -> bool {
@@ -67,7 +67,7 @@ impl Raft {
     }
 
     /// Starts a failover if `member` is the known leader.
-    pub(super) fn forget_leader(&mut self, member: Member) {
+    pub(super) fn clear_leader(&mut self, member: Member) {
         if self
             .following
             .leader
@@ -127,7 +127,7 @@ impl Raft {
         ignores_preference: bool,
     ) {
         if term >= self.get_term() {
-            self.forget_leader(from);
+            self.clear_leader(from);
         }
         if let Some(progress) = self.find_progress(from) {
             progress.needs_probe = true;

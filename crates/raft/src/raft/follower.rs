@@ -120,7 +120,7 @@ impl Raft {
     /// ends it with its next append, and is replaced only if a quorum suspects it at the same time.
     pub fn suspect_leader(&mut self) {
         if let Some(leader) = self.following.leader {
-            self.forget_leader(leader);
+            self.clear_leader(leader);
         }
     }
 

@@ -111,12 +111,12 @@ pub struct Raft {
     following: Following,
     election: Election,
     recovery: Option<Recovery>,
-    /// Set while the replica has a fence.
+    /// Set while the replica has a restriction.
     recipient_ids: Option<BTreeSet<ReplicaId>>,
-    /// The latest candidate from which a fence has withheld a vote, until a leader is known.
+    /// The latest candidate from which a restriction has withheld a vote, until a leader is known.
     refused_candidate: Option<Member>,
-    /// The highest index that a fenced follower has acknowledged in this term.
-    fenced_index: u64,
+    /// The highest index that a restricted follower has acknowledged in this term.
+    restricted_index: u64,
     live_nodes: Arc<BTreeSet<NodeId>>,
     condition: Condition,
     replicated_index: u64,
@@ -146,7 +146,7 @@ impl Raft {
             recovery: Some(Recovery::new(startup.vote_floor)),
             recipient_ids: None,
             refused_candidate: None,
-            fenced_index: 0,
+            restricted_index: 0,
             live_nodes: startup.live_nodes,
             condition: Condition::default(),
             replicated_index: 0,
@@ -269,12 +269,12 @@ impl Raft {
                     progress.record_acceptance(received_index, durable_index, condition);
                 }
             }
-            Body::FencedAppendAccepted {
+            Body::RestrictedAppendAccepted {
                 received_index,
                 durable_index,
                 condition,
             } => {
-                self.fenced_index = self.fenced_index.max(durable_index);
+                self.restricted_index = self.restricted_index.max(durable_index);
                 let body = Body::AppendAccepted {
                     received_index,
                     durable_index,
@@ -293,7 +293,7 @@ impl Raft {
                 }
             }
             Body::TimeoutNow => self.handle_timeout_now(),
-            Body::Resign => self.forget_leader(from),
+            Body::Resign => self.clear_leader(from),
         }
     }
 
@@ -320,7 +320,7 @@ impl Raft {
             .leader
             .filter(|leader| !self.is_live(*leader))
         {
-            self.forget_leader(leader);
+            self.clear_leader(leader);
         }
     }
 
@@ -405,7 +405,7 @@ impl Raft {
         if let Some(progress) = self.find_progress(from) {
             progress.stop_streaming();
         }
-        self.forget_leader(from);
+        self.clear_leader(from);
         self.record_pre_vote(from, false);
     }
 
@@ -422,7 +422,7 @@ impl Raft {
     fn enter_term(&mut self, hard_state: HardState) {
         self.write_hard_state(hard_state);
         self.leadership = None;
-        self.fenced_index = 0;
+        self.restricted_index = 0;
         self.following = Following::default();
         self.wait_for_new_leader();
     }

@@ -1,5 +1,5 @@
-//! Enforces the fences of a replica (G8): whatever commits or wins an election with its help is
-//! durable on one of its recipients, or was in its WAL before the fence.
+//! Enforces the restrictions of a replica (G8): whatever commits or wins an election with its help is
+//! durable on one of its recipients, or was in its WAL before the restriction.
 
 use std::collections::BTreeSet;
 
@@ -46,7 +46,7 @@ impl Raft {
         }
     }
 
-    /// Removes the messages that the fences forbid, and marks the remaining acknowledgements.
+    /// Removes the messages that the restrictions forbid, and marks the remaining acknowledgements.
     pub(super) fn restrict_messages(&mut self) {
         if self.get_leader().is_some() {
             self.refused_candidate = None;
@@ -65,7 +65,7 @@ impl Raft {
                     durable_index,
                     condition,
                 } => {
-                    message.body = Body::FencedAppendAccepted {
+                    message.body = Body::RestrictedAppendAccepted {
                         received_index,
                         durable_index,
                         condition,
@@ -86,11 +86,11 @@ impl Raft {
         });
     }
 
-    /// Returns the highest index that the leader may commit. A fenced follower relies on the
+    /// Returns the highest index that the leader may commit. A restricted follower relies on the
     /// leader's report for what it has acknowledged, so the leader's own copy must be durable.
     pub(super) fn get_commit_limit(&self) -> u64 {
         match self.log.durable_index {
-            durable_index if durable_index < self.fenced_index => durable_index,
+            durable_index if durable_index < self.restricted_index => durable_index,
             _ => u64::MAX,
         }
     }

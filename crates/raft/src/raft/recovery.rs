@@ -90,7 +90,7 @@ impl Raft {
         let configuration = self.get_newest_configuration();
         configuration
             .list_voters()
-            .filter(|voter| self.is_witness(configuration, *voter))
+            .filter(|voter| self.is_report_required(configuration, *voter))
             .filter(|voter| !self.is_live(*voter) || !recovery.has_report(*voter))
             .collect()
     }
@@ -100,7 +100,7 @@ impl Raft {
         let Some(recovery) = &self.recovery else {
             return Vec::new();
         };
-        let (can_vote, is_fence_insufficient) =
+        let (can_vote, is_restriction_insufficient) =
             (self.can_vote(recovery), self.is_blocked_by_former_voter());
         let mut voters = self.list_awaited_voters();
         voters.retain(|voter| {
@@ -108,7 +108,7 @@ impl Raft {
                 && match self.is_recovering() {
                     true => recovery.lacks_report(*voter),
                     false => {
-                        is_fence_insufficient
+                        is_restriction_insufficient
                             || (!can_vote && !recovery.waived_nodes.contains(&voter.node_id))
                     }
                 }
@@ -228,7 +228,7 @@ impl Raft {
     }
 
     pub(super) fn handle_report_request(&mut self, from: Member, nonce: u64) {
-        self.forget_leader(from);
+        self.clear_leader(from);
         // From here on, no entry above the reported commit id commits on an earlier acknowledgement.
         if let Some(progress) = self.find_progress(from) {
             progress.restart_probing();
@@ -246,7 +246,7 @@ impl Raft {
 
     pub(super) fn handle_report(&mut self, from: Member, term: u64, report: Report) {
         if term >= self.get_term() && report.leader_commit_id.is_none() {
-            self.forget_leader(from);
+            self.clear_leader(from);
         }
         if let Some(recovery) = &mut self.recovery
             && (Some(term) >= recovery.min_report_term || !recovery.has_report(from))
@@ -340,7 +340,7 @@ impl Raft {
         let (reports, configuration) = (&recovery.reports, self.get_newest_configuration());
         let is_waived = |voter: Member| recovery.waived_nodes.contains(&voter.node_id);
         let is_missing =
-            |voter| self.is_witness(configuration, voter) && recovery.lacks_report(voter);
+            |voter| self.is_report_required(configuration, voter) && recovery.lacks_report(voter);
         let term = reports
             .values()
             .map(|(term, _)| *term)
@@ -375,7 +375,7 @@ impl Raft {
         Some((term, last_ids.max().unwrap_or_default()))
     }
 
-    fn is_witness(&self, configuration: &Configuration, voter: Member) -> bool {
+    fn is_report_required(&self, configuration: &Configuration, voter: Member) -> bool {
         voter != self.member || configuration.list_voters().count() == 1
     }
 

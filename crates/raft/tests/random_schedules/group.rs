@@ -370,7 +370,7 @@ impl Group {
             self.random.random(),
         );
         self.replicas.insert(member, replica);
-        // A sole voter waits for its own node, which the driver waives once the stamps are checked.
+        // A sole voter waits for its own node, which the driver waives once the watermarks are checked.
         self.step_raft(member, |raft| raft.waive_node(member.node_id));
     }
 

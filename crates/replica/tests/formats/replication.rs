@@ -81,7 +81,7 @@ fn raft_messages_have_their_golden_bytes() {
         },
         Body::Absent,
         Body::StoredLog { nonce: 2, last_id },
-        Body::FencedAppendAccepted {
+        Body::RestrictedAppendAccepted {
             received_index: 2,
             durable_index: 3,
             condition,

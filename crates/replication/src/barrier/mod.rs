@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     BarrierError,
-    stamps::{Stamp, Stamps},
+    watermarks::{WalWatermark, WatermarkTracker},
 };
 
 /// After this delay without an answer, a read asks every voter. The delay doubles per attempt.
@@ -58,7 +58,7 @@ impl Message for BarrierRequest {
 struct BarrierResponse {
     process_id: u64,
     ticket: Ticket,
-    stamp: Stamp,
+    watermark: WalWatermark,
     answers: Vec<(Query, Answer)>,
 }
 
@@ -72,7 +72,7 @@ pub(crate) struct ReadBarrier(Arc<SharedBarrier>);
 
 struct SharedBarrier {
     transport: Transport,
-    stamps: Arc<Stamps>,
+    watermarks: Arc<WatermarkTracker>,
     process_id: u64,
     table: Mutex<Table>,
     /// Signals a change of any group's [`PublishedState`] other than an advancing commit index.
@@ -80,11 +80,11 @@ struct SharedBarrier {
 }
 
 impl ReadBarrier {
-    pub fn start(transport: Transport, stamps: Arc<Stamps>) -> Self {
+    pub fn start(transport: Transport, watermarks: Arc<WatermarkTracker>) -> Self {
         let barrier = Self(Arc::new(SharedBarrier {
             transport: transport.clone(),
-            process_id: stamps.get_own_stamp().process_id,
-            stamps,
+            process_id: watermarks.get_own_watermark().process_id,
+            watermarks,
             table: Mutex::default(),
             leadership_changed: Notify::new(),
         }));
@@ -173,14 +173,14 @@ impl ReadBarrier {
         BarrierResponse {
             process_id: request.process_id,
             ticket: request.ticket,
-            stamp: self.0.stamps.get_own_stamp(),
+            watermark: self.0.watermarks.get_own_watermark(),
             answers,
         }
     }
 
     fn handle_response(&self, from: NodeId, response: BarrierResponse) {
         if response.process_id != self.0.process_id
-            || !self.0.stamps.accept_stamp(from, response.stamp)
+            || !self.0.watermarks.accept_watermark(from, response.watermark)
         {
             return;
         }

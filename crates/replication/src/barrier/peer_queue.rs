@@ -28,7 +28,7 @@ pub(super) struct PeerQueue {
     pub last_ticket: Ticket,
     pub latches: Vec<Latch>,
     in_flight: VecDeque<InFlightRequest>,
-    /// Set by the first request after a response or after `take_silence`.
+    /// Set by the first request after a response or after `take_response_timeout`.
     silence_start_time: Option<Instant>,
 }
 
@@ -65,7 +65,7 @@ impl PeerQueue {
             .is_some_and(|request| now >= request.overdue_time)
     }
 
-    pub fn take_silence(
+    pub fn take_response_timeout(
         &mut self,
         now: Instant,
         get_round_trip_time: impl Fn() -> Duration,

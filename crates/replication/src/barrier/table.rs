@@ -119,7 +119,7 @@ impl Table {
     ) -> Vec<ReplicaId> {
         let mut replica_ids = Vec::new();
         for (&node_id, &peer_index) in &self.peer_indexes {
-            if self.peers[peer_index].take_silence(now, || get_round_trip_time(node_id)) {
+            if self.peers[peer_index].take_response_timeout(now, || get_round_trip_time(node_id)) {
                 let followers = self.slots.values().filter(|slot| {
                     (slot.quorum.get_state().leader).is_some_and(|leader| leader.node_id == node_id)
                 });

@@ -54,7 +54,7 @@ fn an_old_disk_forms_no_majority_with_a_lagging_voter() {
         cluster.restart_node(0).await;
         timeout(
             TIMEOUT,
-            cluster.get_replication(1).wait_until_found_behind(),
+            cluster.get_replication(1).wait_for_rollback_detection(),
         )
         .await
         .unwrap();
@@ -64,13 +64,13 @@ fn an_old_disk_forms_no_majority_with_a_lagging_voter() {
 }
 
 #[test]
-fn a_node_outside_the_group_detects_an_old_disk_and_the_verdict_persists() {
+fn a_node_outside_the_group_detects_an_old_disk_and_the_rejection_persists() {
     run_cluster_test(5, 3, async |cluster| {
         roll_back_acknowledged_write(cluster).await;
         cluster.restart_node(1).await;
         timeout(
             TIMEOUT,
-            cluster.get_replication(1).wait_until_found_behind(),
+            cluster.get_replication(1).wait_for_rollback_detection(),
         )
         .await
         .unwrap();
@@ -84,7 +84,7 @@ fn a_node_outside_the_group_detects_an_old_disk_and_the_verdict_persists() {
         assert_eq!(
             cluster
                 .get_replication(1)
-                .wait_until_found_behind()
+                .wait_for_rollback_detection()
                 .now_or_never(),
             Some(())
         );

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use liveshard_model::{
-    ClusterVersion, CollectionConfig, CollectionId, ContentHash, Error, FieldSchema, JsonPath,
-    MapVersion, NodeId, Payload, Result, ShardId, ShardKey, UpdateCollection, VectorName,
+    ClusterVersion, CollectionConfig, CollectionId, ContentHash, Error, FieldSchema, GlobalShardId,
+    JsonPath, MapVersion, NodeId, Payload, Result, ShardId, UpdateCollection, VectorName,
 };
 use serde_json::Value;
 
@@ -75,7 +75,7 @@ pub fn create_collection(
             .map(|&node_id| map.allocate_replica(node_id))
             .collect_vec();
         Arc::new(Shard {
-            key: ShardKey {
+            key: GlobalShardId {
                 collection_id: id,
                 shard_id: ShardId(index),
             },

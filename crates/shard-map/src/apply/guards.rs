@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, ReplicaId, Result, ShardKey};
+use liveshard_model::{Error, GlobalShardId, NodeId, ReplicaId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,8 +32,13 @@ impl WorkingReplicas {
         Self(replica_ids)
     }
 
-    pub fn has_replica(&self, map: &ShardMap, node_id: NodeId, shard_key: ShardKey) -> bool {
-        (map.get_shard(shard_key))
+    pub fn has_replica(
+        &self,
+        map: &ShardMap,
+        node_id: NodeId,
+        global_shard_id: GlobalShardId,
+    ) -> bool {
+        (map.get_shard(global_shard_id))
             .and_then(|shard| shard.find_replica(node_id))
             .is_some_and(|replica| self.0.contains(&replica.replica_id))
     }
@@ -74,7 +79,7 @@ pub(super) fn check_change(
 /// A restore ends on the nodes on which it began, so it would revert an operator's transfer.
 fn check_restore_conflict(command: &Command, map: &ShardMap) -> Result<()> {
     for restore in map.restores.values() {
-        let shard_keys = restore.replicas.keys().map(|&shard_id| ShardKey {
+        let global_shard_ids = restore.replicas.keys().map(|&shard_id| GlobalShardId {
             collection_id: restore.collection_id,
             shard_id,
         });
@@ -82,7 +87,7 @@ fn check_restore_conflict(command: &Command, map: &ShardMap) -> Result<()> {
             Command::QueueTransfer(request)
             | Command::Operation(OperationCommand::QueueExclusiveTransfer { request, .. })
                 if request.cause == TransferCause::Operator
-                    && shard_keys.clone().contains(&request.shard_key) =>
+                    && global_shard_ids.clone().contains(&request.global_shard_id) =>
             {
                 return Err(Error::InvalidInput(format!(
                     "Cannot change the replicas of {} during restore {}. Wait for the restore, or abort it",
@@ -92,7 +97,8 @@ fn check_restore_conflict(command: &Command, map: &ShardMap) -> Result<()> {
             Command::Snapshot(SnapshotCommand::BeginRestore { .. })
                 if restore.id == map.version =>
             {
-                let mut transfers = shard_keys.flat_map(|key| map.iter_undecided_transfers(key));
+                let mut transfers =
+                    global_shard_ids.flat_map(|key| map.iter_undecided_transfers(key));
                 if let Some((id, _)) =
                     transfers.find(|(_, request)| request.cause == TransferCause::Operator)
                 {

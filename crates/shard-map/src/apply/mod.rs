@@ -1,7 +1,6 @@
 //! The single mutation path of the shard map.
 
 mod collections;
-mod fences;
 mod guards;
 mod migrations;
 mod names;
@@ -9,6 +8,7 @@ mod nodes;
 mod operations;
 mod recovery;
 mod replica_counts;
+mod restrictions;
 mod size_limits;
 mod snapshots;
 mod transfers;
@@ -16,12 +16,12 @@ mod upgrade;
 
 use std::sync::Arc;
 
-use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
+use liveshard_model::{CollectionId, GlobalShardId, NodeId, Result};
 
-pub use fences::FenceRecord;
 pub use guards::WorkingReplicas;
 pub use migrations::MigrationCommand;
 pub use recovery::{create_recovered_map, spans_recovery};
+pub use restrictions::RestrictionRecord;
 pub use size_limits::{check_size_limits, count_serialized_bytes};
 
 pub(crate) use self::{
@@ -125,11 +125,11 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         } => names::update_aliases(map, operations, *rebind_version),
         Command::Operation(command) => operations::apply_operation(map, command),
         Command::Snapshot(command) => snapshots::apply_snapshot_command(map, command),
-        Command::SetFences {
+        Command::SetRestrictions {
             node_id,
             expected_version,
-            fences,
-        } => fences::set_fences(map, *node_id, *expected_version, fences),
+            restrictions,
+        } => restrictions::set_restrictions(map, *node_id, *expected_version, restrictions),
         Command::RecordCommittedVersion(_) => Ok(()),
         Command::SkipVersions(expected_version) => recovery::skip_versions(map, *expected_version),
         Command::RemoveLostNodes(node_ids) => recovery::remove_lost_nodes(map, node_ids),
@@ -149,10 +149,10 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             queued_id,
         } => transfers::start_transfer(map, request, expected_node_ids, *queued_id),
         Command::AdvanceTransfer {
-            shard_key,
+            global_shard_id,
             transfer_id,
             event,
-        } => transfers::advance_transfer(map, *shard_key, *transfer_id, event),
+        } => transfers::advance_transfer(map, *global_shard_id, *transfer_id, event),
     }
 }
 
@@ -166,7 +166,7 @@ fn edit_collection(map: &mut ShardMap, collection_id: CollectionId) -> Result<&m
     Ok(Arc::make_mut(&mut map.collections[&collection_id]))
 }
 
-fn edit_shard(map: &mut ShardMap, key: ShardKey) -> Result<&mut Shard> {
+fn edit_shard(map: &mut ShardMap, key: GlobalShardId) -> Result<&mut Shard> {
     map.require_shard(key)?;
     let shards = &mut edit_collection(map, key.collection_id)?.shards;
     Ok(Arc::make_mut(&mut shards[key.shard_id.0 as usize]))

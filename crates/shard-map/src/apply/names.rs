@@ -63,7 +63,7 @@ pub fn delete_collection(
     remove_entries(&mut map.aliases, |id| *id == collection_id);
     map.migration_locks.remove(&collection_id);
     remove_entries(&mut map.queued_transfers, |request| {
-        request.shard_key.collection_id == collection_id
+        request.global_shard_id.collection_id == collection_id
     });
     let error = Error::NotFound(format!(
         "Collection `{name}` was deleted during the restore"

@@ -1,6 +1,6 @@
 //! Commands that change the members of the cluster and of the metadata group.
 
-use liveshard_model::{ClusterVersion, Error, NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{ClusterVersion, Error, GlobalShardId, NodeId, Result, TransferId};
 
 use super::{edit_node, upgrade::check_join_follows_upgrade};
 use crate::{
@@ -38,7 +38,7 @@ impl ShardMap {
     pub fn find_dependent_shard(
         &self,
         node_id: NodeId,
-        is_available: impl Fn(NodeId, ShardKey) -> bool,
+        is_available: impl Fn(NodeId, GlobalShardId) -> bool,
     ) -> Option<String> {
         let (collection, shard, _) =
             self.iter_node_members(node_id)

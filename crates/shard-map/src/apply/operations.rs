@@ -53,9 +53,9 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
             queue_exclusive_transfer(map, request, expected_replicas)?;
         }
         OperationCommand::RequeueTransfer {
-            shard_key,
+            global_shard_id,
             transfer_id,
-        } => requeue_transfer(map, *shard_key, *transfer_id)?,
+        } => requeue_transfer(map, *global_shard_id, *transfer_id)?,
         OperationCommand::SetBlockedTransfers(transfer_ids) => {
             map.blocked_transfer_ids = transfer_ids.clone();
         }
@@ -84,7 +84,7 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
                     let reason = "An operator cancelled the transfer".to_owned();
                     advance_transfer(
                         map,
-                        request.shard_key,
+                        request.global_shard_id,
                         transfer_id,
                         &TransferEvent::Abort { reason },
                     )?;
@@ -117,7 +117,7 @@ fn queue_rebalance(
         }
     }
     for request in requests {
-        map.require_shard(request.shard_key)?;
+        map.require_shard(request.global_shard_id)?;
         let id = TransferId(allocate_id(&mut map.last_ids.transfer));
         map.queued_transfers.insert(id, *request);
     }

@@ -3,10 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    ClusterVersion, Error, MapVersion, NodeId, RecoveryId, Result, ShardKey, TransferId,
+    ClusterVersion, Error, GlobalShardId, MapVersion, NodeId, RecoveryId, Result, TransferId,
 };
 
-use super::{edit_shard, fences::clear_fences, nodes::remove_matching_nodes, remove_entries};
+use super::{
+    edit_shard, nodes::remove_matching_nodes, remove_entries, restrictions::clear_restrictions,
+};
 use crate::{
     NodeState, RecoverySource, Replica, Shard, ShardMap, Transfer, TransferCause, TransferOutcome,
     TransferStage, check_invariants, map::allocate_id,
@@ -52,7 +54,7 @@ pub fn create_recovered_map(
     map: &ShardMap,
     founder_id: NodeId,
     lost_node_ids: &[NodeId],
-    logged_voters: &BTreeMap<ShardKey, Vec<Replica>>,
+    logged_voters: &BTreeMap<GlobalShardId, Vec<Replica>>,
     recovery_id: RecoveryId,
 ) -> Result<ShardMap> {
     let (previous_map, mut map) = (map, map.clone());
@@ -76,14 +78,17 @@ pub fn create_recovered_map(
     map.record_gap(previous_map);
     map.metadata_group.voters = vec![map.allocate_replica(founder_id)];
     map.metadata_group.change = None;
-    clear_fences(&mut map);
-    for (&shard_key, voters) in logged_voters {
+    clear_restrictions(&mut map);
+    for (&global_shard_id, voters) in logged_voters {
         // The voters may have lost their majority, and this replica may be the only copy.
-        let losing_replica = map.require_shard(shard_key)?.iter_members().find(|member| {
-            map.nodes.contains_key(&member.node_id)
-                && voters.iter().all(|voter| voter.node_id != member.node_id)
-        });
-        decide_voters(&mut map, shard_key, voters, losing_replica)?;
+        let losing_replica = map
+            .require_shard(global_shard_id)?
+            .iter_members()
+            .find(|member| {
+                map.nodes.contains_key(&member.node_id)
+                    && voters.iter().all(|voter| voter.node_id != member.node_id)
+            });
+        decide_voters(&mut map, global_shard_id, voters, losing_replica)?;
     }
     check_invariants(&map).expect("a recovery preserves the invariants");
     Ok(map)
@@ -134,7 +139,7 @@ pub(super) fn skip_versions(map: &mut ShardMap, expected_version: MapVersion) ->
 /// earlier quorum. `losing_replica` is retained until they have committed the decision.
 fn decide_voters(
     map: &mut ShardMap,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     voters: &[Replica],
     losing_replica: Option<Replica>,
 ) -> Result<()> {
@@ -146,7 +151,7 @@ fn decide_voters(
     };
     let transfer = Transfer {
         id: TransferId(allocate_id(&mut map.last_ids.transfer)),
-        shard_key,
+        global_shard_id,
         started_version: map.version,
         old_replicas: voters.to_vec(),
         added: losing_replica,
@@ -158,7 +163,7 @@ fn decide_voters(
             decided_version: map.version,
         },
     };
-    let shard = edit_shard(map, shard_key)?;
+    let shard = edit_shard(map, global_shard_id)?;
     shard.replicas = voters.to_vec();
     shard.transfer = Some(transfer);
     Ok(())
@@ -179,22 +184,22 @@ pub(super) fn recover_shard(
     expected_shard: &Shard,
     source: &RecoverySource,
 ) -> Result<()> {
-    let shard_key = expected_shard.key;
-    if **map.require_shard(shard_key)? != *expected_shard {
+    let global_shard_id = expected_shard.key;
+    if **map.require_shard(global_shard_id)? != *expected_shard {
         return Err(Error::Unavailable(format!(
-            "Shard {shard_key} changed during its recovery. Repeat the request"
+            "Shard {global_shard_id} changed during its recovery. Repeat the request"
         )));
     }
     remove_entries(&mut map.queued_transfers, |request| {
-        request.shard_key == shard_key
+        request.global_shard_id == global_shard_id
     });
-    map.record_shard_recovery(shard_key);
+    map.record_shard_recovery(global_shard_id);
     match source {
-        RecoverySource::Survivors(replicas) => decide_voters(map, shard_key, replicas, None)?,
+        RecoverySource::Survivors(replicas) => decide_voters(map, global_shard_id, replicas, None)?,
         RecoverySource::Empty(node_id) => {
             map.require_node(*node_id)?;
             let founder = map.allocate_replica(*node_id);
-            let shard = edit_shard(map, shard_key)?;
+            let shard = edit_shard(map, global_shard_id)?;
             shard.replicas = vec![founder];
             shard.founding_replicas = vec![founder];
             shard.restored_version = None;

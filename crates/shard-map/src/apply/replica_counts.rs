@@ -16,7 +16,7 @@ pub fn abort_obsolete_drops(
         return Ok(());
     }
     for transfer in map.clone().iter_transfers() {
-        if transfer.shard_key.collection_id == collection_id
+        if transfer.global_shard_id.collection_id == collection_id
             && transfer.is_running()
             && transfer.added.is_none()
             && transfer.cause != TransferCause::Operator
@@ -24,7 +24,7 @@ pub fn abort_obsolete_drops(
         {
             let reason = format!("The replication_factor was set to {replication_factor}");
             let event = TransferEvent::Abort { reason };
-            advance_transfer(map, transfer.shard_key, transfer.id, &event)?;
+            advance_transfer(map, transfer.global_shard_id, transfer.id, &event)?;
         }
     }
     Ok(())
@@ -37,11 +37,11 @@ pub fn supersede_requests(map: &mut ShardMap, collection_id: CollectionId) -> Re
         return Ok(());
     }
     for (transfer_id, request) in map.list_undecided_transfers() {
-        if request.shard_key.collection_id == collection_id
+        if request.global_shard_id.collection_id == collection_id
             && request.cause == TransferCause::Operator
             && let Some(node_id) = request.added_node_id.xor(request.removed_node_id)
         {
-            let shard = edit_shard(map, request.shard_key)?;
+            let shard = edit_shard(map, request.global_shard_id)?;
             shard.pinned_node_ids.insert(node_id);
             match &mut shard.transfer {
                 Some(transfer) if transfer.id == transfer_id => {

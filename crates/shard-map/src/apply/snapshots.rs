@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    ClusterVersion, CollectionId, Error, RestoreId, Result, ShardId, ShardKey, SnapshotId,
+    ClusterVersion, CollectionId, Error, GlobalShardId, RestoreId, Result, ShardId, SnapshotId,
     SnapshotScope, VectorName,
 };
 
@@ -144,7 +144,7 @@ fn begin_restore(
     };
     let shards = match shard_id {
         Some(shard_id) => vec![
-            map.require_shard(ShardKey {
+            map.require_shard(GlobalShardId {
                 collection_id,
                 shard_id,
             })?
@@ -217,7 +217,7 @@ fn finish_restore(map: &mut ShardMap, id: RestoreId, outcome: Result<()>) -> Res
 fn replace_groups(map: &mut ShardMap, restore: &Restore) -> Result<()> {
     let (version, collection_id) = (map.version, restore.collection_id);
     for (&shard_id, replicas) in &restore.replicas {
-        let key = ShardKey {
+        let key = GlobalShardId {
             collection_id,
             shard_id,
         };
@@ -227,7 +227,7 @@ fn replace_groups(map: &mut ShardMap, restore: &Restore) -> Result<()> {
         shard.restored_version = Some(version);
         shard.transfer = None;
         remove_entries(&mut map.queued_transfers, |request| {
-            request.shard_key == key
+            request.global_shard_id == key
         });
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Commands that queue, start, decide and retire transfers.
 
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{Error, GlobalShardId, NodeId, Result, TransferId};
 
 use super::edit_shard;
 use crate::{
@@ -13,7 +13,7 @@ const MAX_QUEUED_TRANSFER_COUNT: usize = 4096;
 
 /// Checks `request` against the current replica set of its shard.
 pub fn check_request(map: &ShardMap, request: &TransferRequest) -> Result<()> {
-    let shard = map.require_shard(request.shard_key)?;
+    let shard = map.require_shard(request.global_shard_id)?;
     let shard_id = shard.key.shard_id;
     let reject = |message| Err(Error::InvalidInput(message));
     for node_id in request
@@ -50,12 +50,12 @@ pub fn queue_transfer(map: &mut ShardMap, request: &TransferRequest) -> Result<(
         )));
     }
     let changed_node_ids = [request.added_node_id, request.removed_node_id];
-    for (other_id, other) in map.iter_undecided_transfers(request.shard_key) {
+    for (other_id, other) in map.iter_undecided_transfers(request.global_shard_id) {
         let mut other_node_ids = other.added_node_id.into_iter().chain(other.removed_node_id);
         if let Some(node_id) = other_node_ids.find(|&id| changed_node_ids.contains(&Some(id))) {
             return Err(Error::InvalidInput(format!(
                 "Transfer {other_id} already changes the replica of shard {} on peer {node_id}",
-                request.shard_key.shard_id
+                request.global_shard_id.shard_id
             )));
         }
     }
@@ -71,7 +71,7 @@ pub fn queue_exclusive_transfer(
     request: &TransferRequest,
     expected_replicas: &[Replica],
 ) -> Result<()> {
-    let shard = map.require_shard(request.shard_key)?;
+    let shard = map.require_shard(request.global_shard_id)?;
     let config = &map.require_collection(shard.key.collection_id)?.config;
     let target_count = shard
         .replica_count_override
@@ -96,11 +96,11 @@ pub fn start_transfer(
     queued_id: Option<TransferId>,
 ) -> Result<()> {
     check_request(map, request)?;
-    let shard_key = request.shard_key;
-    let shard = map.require_shard(shard_key)?.clone();
+    let global_shard_id = request.global_shard_id;
+    let shard = map.require_shard(global_shard_id)?.clone();
     if let Some(transfer) = &shard.transfer {
         return Err(Error::InvalidInput(format!(
-            "Transfer {} of shard {shard_key} is in progress",
+            "Transfer {} of shard {global_shard_id} is in progress",
             transfer.id
         )));
     }
@@ -111,7 +111,7 @@ pub fn start_transfer(
         .collect_vec();
     if node_ids != expected_node_ids {
         return Err(Error::InvalidInput(format!(
-            "Shard {shard_key} is on {node_ids:?}, expected {expected_node_ids:?}"
+            "Shard {global_shard_id} is on {node_ids:?}, expected {expected_node_ids:?}"
         )));
     }
     let id = match queued_id {
@@ -121,7 +121,7 @@ pub fn start_transfer(
     };
     let transfer = Transfer {
         id,
-        shard_key,
+        global_shard_id,
         started_version: map.version,
         old_replicas: shard.replicas.clone(),
         added: request.added_node_id.map(|id| map.allocate_replica(id)),
@@ -132,33 +132,33 @@ pub fn start_transfer(
         cause: request.cause,
         stage: TransferStage::Running,
     };
-    edit_shard(map, shard_key)?.transfer = Some(transfer);
+    edit_shard(map, global_shard_id)?.transfer = Some(transfer);
     Ok(())
 }
 
 /// The transfer gets a new id, because the shard's log records the old one as finished.
 pub fn requeue_transfer(
     map: &mut ShardMap,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     transfer_id: TransferId,
 ) -> Result<()> {
-    let (request, staged_replica) = (map.require_shard(shard_key)?.transfer.as_ref())
+    let (request, staged_replica) = (map.require_shard(global_shard_id)?.transfer.as_ref())
         .filter(|transfer| transfer.id == transfer_id)
         .and_then(|transfer| Some((transfer.to_request(), transfer.added?)))
         .ok_or_else(|| {
             Error::NotFound(format!(
-                "Shard {shard_key} has no transfer {transfer_id} that adds a replica"
+                "Shard {global_shard_id} has no transfer {transfer_id} that adds a replica"
             ))
         })?;
     let id = TransferId(allocate_id(&mut map.last_ids.transfer));
     let reason = format!("The transfer continues as transfer {id} after the rebuild of its shard");
     advance_transfer(
         map,
-        shard_key,
+        global_shard_id,
         transfer_id,
         &TransferEvent::Abort { reason },
     )?;
-    for (old_id, later_request) in map.iter_undecided_transfers(shard_key).collect_vec() {
+    for (old_id, later_request) in map.iter_undecided_transfers(global_shard_id).collect_vec() {
         map.queued_transfers.remove(&old_id);
         let later_id = TransferId(allocate_id(&mut map.last_ids.transfer));
         map.queued_transfers.insert(later_id, later_request);
@@ -170,14 +170,14 @@ pub fn requeue_transfer(
             request,
             staged_replica,
         }])
-        .map(|requeued| (requeued.request.shard_key, requeued))
+        .map(|requeued| (requeued.request.global_shard_id, requeued))
         .collect();
     Ok(())
 }
 
 pub fn advance_transfer(
     map: &mut ShardMap,
-    shard_key: ShardKey,
+    global_shard_id: GlobalShardId,
     transfer_id: TransferId,
     event: &TransferEvent,
 ) -> Result<()> {
@@ -188,14 +188,18 @@ pub fn advance_transfer(
     }
     let (version, nodes) = (map.version, map.nodes.clone());
     let replication_factor = map
-        .require_collection(shard_key.collection_id)?
+        .require_collection(global_shard_id.collection_id)?
         .config
         .replication_factor;
-    let shard = edit_shard(map, shard_key)?;
+    let shard = edit_shard(map, global_shard_id)?;
     let transfer = (shard
         .transfer
         .take_if(|transfer| transfer.id == transfer_id))
-    .ok_or_else(|| Error::NotFound(format!("Shard {shard_key} has no transfer {transfer_id}")))?;
+    .ok_or_else(|| {
+        Error::NotFound(format!(
+            "Shard {global_shard_id} has no transfer {transfer_id}"
+        ))
+    })?;
     let next_stage = transfer.stage.apply_event(transfer_id, event, version)?;
     if *event == TransferEvent::Complete {
         shard.replicas = transfer.compute_new_replicas();

@@ -95,7 +95,7 @@ define_map_format! {
     v2 {
         upgrade_version,
         requeued_transfers,
-        fence_records,
+        restriction_records,
     }
     v3 {
         minimum_map_versions,

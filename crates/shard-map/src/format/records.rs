@@ -7,7 +7,7 @@ use std::{
 };
 
 use liveshard_model::{
-    CollectionConfig, CollectionId, MapVersion, NodeId, RestoreId, ShardId, ShardKey,
+    CollectionConfig, CollectionId, GlobalShardId, MapVersion, NodeId, RestoreId, ShardId,
     SnapshotScope, VectorName, format::define_format,
 };
 
@@ -44,7 +44,7 @@ define_format!(Collection {
 
 define_format!(Shard {
     positional {
-        key: ShardKey,
+        key: GlobalShardId,
         first_hash: u64,
         replicas: Vec<Replica>,
         founding_replicas: Vec<Replica>,

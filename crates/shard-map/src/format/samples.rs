@@ -8,7 +8,7 @@ use liveshard_model::*;
 use crate::{map::LastIds, node_majority::MajorityChange, *};
 
 const COLLECTION_ID: CollectionId = CollectionId(11);
-const SHARD_ID: ShardKey = ShardKey {
+const SHARD_ID: GlobalShardId = GlobalShardId {
     collection_id: COLLECTION_ID,
     shard_id: ShardId(12),
 };
@@ -22,7 +22,7 @@ const CODEBOOK: CodebookInfo = CodebookInfo {
     source_node_id: NODE_ID,
 };
 const REQUEST: TransferRequest = TransferRequest {
-    shard_key: SHARD_ID,
+    global_shard_id: SHARD_ID,
     added_node_id: Some(NodeId(1)),
     removed_node_id: Some(NodeId(2)),
     source_node_id: Some(NodeId(3)),
@@ -93,7 +93,7 @@ fn create_shard(stage: TransferStage) -> Arc<Shard> {
         pinned_node_ids: [NODE_ID].into(),
         transfer: Some(Transfer {
             id: TRANSFER_ID,
-            shard_key: SHARD_ID,
+            global_shard_id: SHARD_ID,
             started_version: VERSION,
             old_replicas: vec![create_replica(3)],
             added: Some(create_replica(4)),
@@ -140,11 +140,11 @@ fn create_publication() -> SnapshotPublication {
     }
 }
 
-fn create_fences() -> BTreeMap<ReplicaId, Fence> {
+fn create_restrictions() -> BTreeMap<ReplicaId, QuorumRestriction> {
     let recipient_ids = [ReplicaId(3)].into();
     [(
         ReplicaId(1),
-        Fence {
+        QuorumRestriction {
             id: 2,
             recipient_ids,
         },
@@ -244,13 +244,13 @@ pub fn create_map(cluster_version: ClusterVersion) -> ShardMap {
             request: REQUEST,
             staged_replica: create_replica(1),
         };
-        let record = FenceRecord {
+        let record = RestrictionRecord {
             version: VERSION,
-            fences: create_fences(),
+            restrictions: create_restrictions(),
         };
         map.upgrade_version = MapVersion(26);
         map.requeued_transfers = OrdMap::unit(SHARD_ID, transfer);
-        map.fence_records = OrdMap::unit(NODE_ID, record.into());
+        map.restriction_records = OrdMap::unit(NODE_ID, record.into());
     }
     if cluster_version >= ClusterVersion::V3 {
         map.minimum_map_versions = OrdMap::unit(COLLECTION_ID, VERSION);
@@ -433,7 +433,7 @@ pub fn list_fixed_commands() -> Vec<Command> {
         Operation(EndFill(vec![node_id])),
         Operation(CancelTransfers([transfer_id].into())),
         Operation(RequeueTransfer {
-            shard_key: SHARD_ID,
+            global_shard_id: SHARD_ID,
             transfer_id,
         }),
         Operation(SetBlockedTransfers([transfer_id].into())),
@@ -447,10 +447,10 @@ pub fn list_fixed_commands() -> Vec<Command> {
             version: ClusterVersion::V3,
             last_node_id: node_id,
         },
-        SetFences {
+        SetRestrictions {
             node_id,
             expected_version: VERSION,
-            fences: create_fences(),
+            restrictions: create_restrictions(),
         },
         RemoveLostNodes(vec![node_id]).with_guard(serde_json::from_str("[5]").unwrap()),
         RecordCommittedVersion(VERSION),

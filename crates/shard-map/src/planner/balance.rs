@@ -7,7 +7,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use liveshard_model::{NodeId, ShardKey};
+use liveshard_model::{GlobalShardId, NodeId};
 
 use crate::{
     Collection, Command, NodeState, OperationCommand, Planner, TransferCause, TransferRequest,
@@ -86,7 +86,7 @@ impl Planner<'_> {
     /// Whether the shard has changed so that its queued move would revert an operator's move or
     /// reduce rack separation.
     pub(super) fn is_move_obsolete(&self, request: &TransferRequest) -> bool {
-        let shard = (self.map.get_shard(request.shard_key)).expect("a queued shard exists");
+        let shard = (self.map.get_shard(request.global_shard_id)).expect("a queued shard exists");
         request.get_endpoints().is_none_or(|(from_id, to_id)| {
             shard.pinned_node_ids.contains(&from_id)
                 || shard.pinned_node_ids.contains(&to_id)
@@ -169,7 +169,7 @@ struct Layout {
 }
 
 struct ShardLayout {
-    key: ShardKey,
+    key: GlobalShardId,
     node_ids: Vec<NodeId>,
     /// Includes both ends of each planned move, so that no replica moves twice.
     pinned_node_ids: BTreeSet<NodeId>,
@@ -298,7 +298,7 @@ impl Balancer<'_> {
         *self.reserved_byte_counts.entry(to_id).or_default() +=
             self.planner.estimate_required_bytes(shard.key);
         self.requests.push(TransferRequest {
-            shard_key: shard.key,
+            global_shard_id: shard.key,
             added_node_id: Some(to_id),
             removed_node_id: Some(from_id),
             source_node_id: Some(from_id),

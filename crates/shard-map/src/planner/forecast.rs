@@ -35,7 +35,7 @@ impl Planner<'_> {
             let mut commands = Vec::new();
             for transfer in map.iter_transfers() {
                 commands.push(Command::AdvanceTransfer {
-                    shard_key: transfer.shard_key,
+                    global_shard_id: transfer.global_shard_id,
                     transfer_id: transfer.id,
                     event: if transfer.is_running() {
                         TransferEvent::Complete
@@ -49,13 +49,13 @@ impl Planner<'_> {
                         && let Some(conditions) =
                             observations.replica_conditions.get_mut(&added.node_id)
                     {
-                        conditions.insert(transfer.shard_key, ReplicaCondition::Healthy);
+                        conditions.insert(transfer.global_shard_id, ReplicaCondition::Healthy);
                     }
                     if let Some(added) = transfer.added
                         && let Some(free) = observations.free_byte_counts.get_mut(&added.node_id)
                     {
-                        *free =
-                            free.saturating_sub(self.estimate_required_bytes(transfer.shard_key));
+                        *free = free
+                            .saturating_sub(self.estimate_required_bytes(transfer.global_shard_id));
                     }
                 }
             }

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{MapVersion, NodeId, ReplicaCondition, ShardKey, TransferId};
+use liveshard_model::{GlobalShardId, MapVersion, NodeId, ReplicaCondition, TransferId};
 
 pub use self::forecast::Forecast;
 use crate::{Command, NodeState, Shard, ShardMap};
@@ -45,14 +45,14 @@ pub struct Observations {
     pub unreachable_durations: BTreeMap<NodeId, Duration>,
     /// A node that is absent here has not reported, and is assumed to have space.
     pub free_byte_counts: BTreeMap<NodeId, u64>,
-    pub shard_byte_counts: BTreeMap<ShardKey, u64>,
+    pub shard_byte_counts: BTreeMap<GlobalShardId, u64>,
     /// The replicas that each node has reported. A node that is absent here was not asked, and its
     /// replicas are assumed to be healthy. One that did not answer has an empty entry.
-    pub replica_conditions: BTreeMap<NodeId, BTreeMap<ShardKey, ReplicaCondition>>,
+    pub replica_conditions: BTreeMap<NodeId, BTreeMap<GlobalShardId, ReplicaCondition>>,
     /// The nodes that answer heartbeats, but whose report timed out, as on a saturated network.
     pub timed_out_node_ids: BTreeSet<NodeId>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
-    pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
+    pub backoff_failure_counts: BTreeMap<(GlobalShardId, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.
     pub blocked_transfer_ids: BTreeSet<TransferId>,
     /// A map version that each node has stored durably. A node that is absent here is assumed to have

@@ -1,27 +1,32 @@
 //! The conditions of replicas, and what follows from them for their shard.
 
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, ReplicaCondition, Result, ShardHealth, ShardKey};
+use liveshard_model::{Error, GlobalShardId, NodeId, ReplicaCondition, Result, ShardHealth};
 
 use super::{has_majority, transfers::list_new_node_ids};
 use crate::{Observations, Planner, Shard, ShardMap, TransferRequest};
 
 impl Observations {
     /// Returns `None` for a node that was not asked.
-    pub fn find_condition(&self, node_id: NodeId, shard_key: ShardKey) -> Option<ReplicaCondition> {
-        let condition = self.replica_conditions.get(&node_id)?.get(&shard_key);
+    pub fn find_condition(
+        &self,
+        node_id: NodeId,
+        global_shard_id: GlobalShardId,
+    ) -> Option<ReplicaCondition> {
+        let condition = self.replica_conditions.get(&node_id)?.get(&global_shard_id);
         Some(condition.copied().unwrap_or(ReplicaCondition::Unreported))
     }
 
     /// False for a node that has not reported.
-    pub fn is_reported_operational(&self, node_id: NodeId, shard_key: ShardKey) -> bool {
-        (self.find_condition(node_id, shard_key)).is_some_and(ReplicaCondition::is_operational)
+    pub fn is_reported_operational(&self, node_id: NodeId, global_shard_id: GlobalShardId) -> bool {
+        (self.find_condition(node_id, global_shard_id))
+            .is_some_and(ReplicaCondition::is_operational)
     }
 
     /// Whether the replica is reported as operational and has no known corrupt file.
-    pub fn is_reported_intact(&self, node_id: NodeId, shard_key: ShardKey) -> bool {
-        self.is_reported_operational(node_id, shard_key)
-            && self.find_condition(node_id, shard_key) != Some(ReplicaCondition::Corrupt)
+    pub fn is_reported_intact(&self, node_id: NodeId, global_shard_id: GlobalShardId) -> bool {
+        self.is_reported_operational(node_id, global_shard_id)
+            && self.find_condition(node_id, global_shard_id) != Some(ReplicaCondition::Corrupt)
     }
 
     /// Whether the node has an authoritative replica that it has not reported.
@@ -47,11 +52,16 @@ impl Observations {
 }
 
 impl Planner<'_> {
-    pub fn get_replica_condition(&self, node_id: NodeId, shard_key: ShardKey) -> ReplicaCondition {
+    pub fn get_replica_condition(
+        &self,
+        node_id: NodeId,
+        global_shard_id: GlobalShardId,
+    ) -> ReplicaCondition {
         if !self.is_reachable(node_id) {
             return ReplicaCondition::Unreachable;
         }
-        (self.observations.find_condition(node_id, shard_key)).unwrap_or(ReplicaCondition::Healthy)
+        (self.observations.find_condition(node_id, global_shard_id))
+            .unwrap_or(ReplicaCondition::Healthy)
     }
 
     pub fn get_shard_health(&self, shard: &Shard) -> ShardHealth {

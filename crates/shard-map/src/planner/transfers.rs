@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use liveshard_model::{
-    ClusterVersion, Error, NodeId, ReplicaCondition, Result, ShardKey, ShardOperation,
+    ClusterVersion, Error, GlobalShardId, NodeId, ReplicaCondition, Result, ShardOperation,
 };
 
 use super::has_majority;
@@ -29,10 +29,10 @@ impl Planner<'_> {
     /// Validates an operator's request and returns its command.
     pub fn plan_operation(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         operation: ShardOperation,
     ) -> Result<Command> {
-        let shard = self.map.require_shard(shard_key)?;
+        let shard = self.map.require_shard(global_shard_id)?;
         let (source_node_id, added_node_id, removed_node_id) = match operation {
             ShardOperation::Move {
                 from_node_id,
@@ -48,11 +48,11 @@ impl Planner<'_> {
                 from_node_id,
                 to_node_id,
             } => {
-                return self.plan_operator_abort(shard_key, from_node_id, to_node_id);
+                return self.plan_operator_abort(global_shard_id, from_node_id, to_node_id);
             }
         };
         let request = TransferRequest {
-            shard_key,
+            global_shard_id,
             added_node_id,
             removed_node_id,
             source_node_id,
@@ -107,9 +107,13 @@ impl Planner<'_> {
     /// Plans a replica on `node_id`, for the restore of a snapshot into its live shard. It replaces
     /// another replica if the shard would otherwise begin to depend on one rack, or if one is unreachable.
     /// The request is queued, so it is planned for the replica set after the undecided transfers.
-    pub fn plan_seeded_replica(&self, shard_key: ShardKey, node_id: NodeId) -> Result<Command> {
-        let shard = self.map.require_shard(shard_key)?;
-        let mut node_ids = (self.map.iter_undecided_transfers(shard_key)).fold(
+    pub fn plan_seeded_replica(
+        &self,
+        global_shard_id: GlobalShardId,
+        node_id: NodeId,
+    ) -> Result<Command> {
+        let shard = self.map.require_shard(global_shard_id)?;
+        let mut node_ids = (self.map.iter_undecided_transfers(global_shard_id)).fold(
             shard.list_node_ids(),
             |node_ids, (_, request)| {
                 replace_replica(&node_ids, request.removed_node_id, request.added_node_id)
@@ -117,7 +121,7 @@ impl Planner<'_> {
         );
         node_ids.sort_by_key(|&id| {
             (
-                self.get_replica_condition(id, shard_key),
+                self.get_replica_condition(id, global_shard_id),
                 self.get_downtime(id),
             )
         });
@@ -141,11 +145,11 @@ impl Planner<'_> {
                 "Shard {} is being transferred to peer {target_id}, and would depend on rack \
                  `{rack}` with another replica on peer {node_id}. Send the request to peer \
                  {target_id}, or repeat it after that transfer",
-                shard_key.shard_id
+                global_shard_id.shard_id
             )));
         }
         let request = TransferRequest {
-            shard_key,
+            global_shard_id,
             added_node_id: Some(node_id),
             removed_node_id,
             // The scheduler replaces a source that has lost its replica.
@@ -198,17 +202,17 @@ impl Planner<'_> {
 
     fn plan_operator_abort(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         from_node_id: NodeId,
         to_node_id: NodeId,
     ) -> Result<Command> {
-        let (transfer_id, _) = (self.map.iter_undecided_transfers(shard_key))
+        let (transfer_id, _) = (self.map.iter_undecided_transfers(global_shard_id))
             .find(|(_, request)| request.get_endpoints() == Some((from_node_id, to_node_id)))
             .ok_or_else(|| {
                 Error::NotFound(format!(
                     "Shard {} has no transfer from peer {from_node_id} to peer {to_node_id} that \
                      can be aborted",
-                    shard_key.shard_id
+                    global_shard_id.shard_id
                 ))
             })?;
         Ok(Command::Operation(
@@ -221,10 +225,10 @@ impl Planner<'_> {
         check_request(self.map, request)?;
         match request.added_node_id {
             Some(node_id) if self.is_lost(node_id) => Err(create_unreachable_error(node_id)),
-            Some(node_id) => self.check_disk_space(request.shard_key, node_id, 0),
+            Some(node_id) => self.check_disk_space(request.global_shard_id, node_id, 0),
             // The other conditions also occur briefly, in a report that precedes a replica's start.
             None => {
-                let shard = self.map.require_shard(request.shard_key)?;
+                let shard = self.map.require_shard(request.global_shard_id)?;
                 self.check_remaining_majority(shard, request, |condition| {
                     !matches!(
                         condition,
@@ -258,31 +262,31 @@ impl Planner<'_> {
     }
 
     /// The size of the shard, plus 10% for the writes and merges during its transfer.
-    pub(super) fn estimate_required_bytes(&self, shard_key: ShardKey) -> u64 {
-        let byte_count = self.observations.shard_byte_counts.get(&shard_key);
+    pub(super) fn estimate_required_bytes(&self, global_shard_id: GlobalShardId) -> u64 {
+        let byte_count = self.observations.shard_byte_counts.get(&global_shard_id);
         byte_count.map_or(0, |byte_count| byte_count + byte_count / 10)
     }
 
     pub fn check_disk_space(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         node_id: NodeId,
         reserved_byte_count: u64,
     ) -> Result<()> {
         // The staged files already occupy an unknown part of the space that was checked for them.
-        if (self.map.find_requeued_transfer(shard_key))
+        if (self.map.find_requeued_transfer(global_shard_id))
             .is_some_and(|requeued| requeued.staged_replica.node_id == node_id)
         {
             return Ok(());
         }
-        let required_byte_count = self.estimate_required_bytes(shard_key);
+        let required_byte_count = self.estimate_required_bytes(global_shard_id);
         let available_byte_count = (self.observations.free_byte_counts.get(&node_id))
             .map_or(u64::MAX, |free| free.saturating_sub(reserved_byte_count));
         if required_byte_count > available_byte_count {
             return Err(Error::InvalidInput(format!(
                 "Shard {} requires {required_byte_count} bytes, but peer {node_id} has \
                  {available_byte_count} bytes available",
-                shard_key.shard_id
+                global_shard_id.shard_id
             )));
         }
         Ok(())
@@ -291,13 +295,17 @@ impl Planner<'_> {
     pub(super) fn plan_aborts(&self) -> impl Iterator<Item = Command> {
         self.map.iter_shards().filter_map(|shard| {
             let transfer = (shard.transfer.as_ref()).filter(|transfer| transfer.is_running())?;
-            let (shard_key, transfer_id) = (shard.key, transfer.id);
+            let (global_shard_id, transfer_id) = (shard.key, transfer.id);
             match self.find_abort_reason(shard, &transfer.to_request()) {
-                Some(reason) => Some(Command::abort_transfer(shard_key, transfer_id, reason)),
+                Some(reason) => Some(Command::abort_transfer(
+                    global_shard_id,
+                    transfer_id,
+                    reason,
+                )),
                 None => self
                     .blocks_rebuild(shard, transfer)
                     .then_some(Command::Operation(OperationCommand::RequeueTransfer {
-                        shard_key,
+                        global_shard_id,
                         transfer_id,
                     })),
             }

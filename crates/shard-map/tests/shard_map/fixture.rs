@@ -141,7 +141,7 @@ impl Fixture {
         event: TransferEvent,
     ) -> Result<MapVersion> {
         self.try_command(Command::AdvanceTransfer {
-            shard_key: transfer.shard_key,
+            global_shard_id: transfer.global_shard_id,
             transfer_id: transfer.id,
             event,
         })

@@ -23,7 +23,7 @@ fn start_transfer(
     fixture.run_controller();
     let transfer = fixture.get_shard(0).transfer.unwrap();
     move |event| Command::AdvanceTransfer {
-        shard_key: transfer.shard_key,
+        global_shard_id: transfer.global_shard_id,
         transfer_id: transfer.id,
         event,
     }
@@ -123,7 +123,7 @@ fn restore_and_operator_transfer_exclude_each_other() {
     for first_index in 0..2 {
         let mut fixture = Fixture::new(3, 1).with_collection(1, 3);
         let transfer = Command::QueueTransfer(TransferRequest {
-            shard_key: fixture.get_shard(0).key,
+            global_shard_id: fixture.get_shard(0).key,
             added_node_id: None,
             removed_node_id: Some(NodeId(1)),
             source_node_id: None,

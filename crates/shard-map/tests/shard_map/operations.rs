@@ -237,7 +237,7 @@ fn aborted_fill_does_not_start_again() {
         to_node_id: NodeId(2),
     };
     fixture
-        .request_operation(request.shard_key.shard_id.0 as usize, abort)
+        .request_operation(request.global_shard_id.shard_id.0 as usize, abort)
         .unwrap();
     fixture.run_until_idle();
     assert_eq!(fixture.count_replicas().get(&2), None);

@@ -121,7 +121,7 @@ fn a_shard_is_healthy_after_the_rebuild_of_a_lost_rack() {
 #[test]
 fn a_corrupt_replica_is_not_reported_as_intact() {
     let mut fixture = Fixture::new(3, 3).with_collection(1, 3);
-    let shard_key = fixture.get_shard(0).key;
+    let global_shard_id = fixture.get_shard(0).key;
     for (condition, expected) in [
         (CatchingUp, true),
         (DiskFull, true),
@@ -131,7 +131,7 @@ fn a_corrupt_replica_is_not_reported_as_intact() {
         fixture.set_condition(1, condition);
         let is_intact = fixture
             .observations
-            .is_reported_intact(NodeId(1), shard_key);
+            .is_reported_intact(NodeId(1), global_shard_id);
         assert_eq!(is_intact, expected, "{condition:?}");
     }
 }

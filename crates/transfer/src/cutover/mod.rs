@@ -156,7 +156,7 @@ async fn execute_step(
             };
             runtime.pass_failpoint(failpoint).await;
             if event == TransferEvent::Complete {
-                cluster.wait_for_fence(replica.get_group()).await;
+                cluster.wait_for_restriction(replica.get_group()).await;
                 // The reports from which the controller started a drop may be seconds old.
                 cluster.confirm_replica_drop(replica.get_key()).await?;
             } else if !cluster.wait_for_current_recipients(replica.get_key()).await {
@@ -166,7 +166,7 @@ async fn execute_step(
                 barrier.await.remove(0)?;
             }
             let command = Command::AdvanceTransfer {
-                shard_key: replica.get_key(),
+                global_shard_id: replica.get_key(),
                 transfer_id,
                 event,
             };

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use liveshard_model::{CollectionId, MapVersion, NodeId, ReplicaId, ShardId, ShardKey};
+use liveshard_model::{CollectionId, GlobalShardId, MapVersion, NodeId, ReplicaId, ShardId};
 use liveshard_replication::{Configuration, Origin};
 use liveshard_shard_map::{Transfer, TransferCause, TransferOutcome};
 
@@ -19,7 +19,7 @@ const fn create_replica(id: u64) -> Replica {
 }
 
 fn create_shard(added: Option<Replica>) -> Shard {
-    let key = ShardKey {
+    let key = GlobalShardId {
         collection_id: CollectionId(1),
         shard_id: ShardId(0),
     };
@@ -33,7 +33,7 @@ fn create_shard(added: Option<Replica>) -> Shard {
         pinned_node_ids: Default::default(),
         transfer: Some(Transfer {
             id: TRANSFER_ID,
-            shard_key: key,
+            global_shard_id: key,
             started_version: MapVersion(5),
             old_replicas: vec![REMOVED, RETAINED],
             added,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use checkpoint::PeerCheckpoint;
-use liveshard_model::{ContentHash, Error, NodeId, ReplicaId, Result, ShardKey};
+use liveshard_model::{ContentHash, Error, GlobalShardId, NodeId, ReplicaId, Result};
 use liveshard_storage::{FileDescriptor, RecordDescriptor};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The replica that receives a checkpoint.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Target {
-    pub shard_key: ShardKey,
+    pub global_shard_id: GlobalShardId,
     pub replica_id: ReplicaId,
 }
 
@@ -86,7 +86,7 @@ impl Rpc for ReadChunk {
 
 /// Returns a vector or a payload, if the node has an intact copy.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReadRecord(pub ShardKey, pub RecordDescriptor);
+pub(crate) struct ReadRecord(pub GlobalShardId, pub RecordDescriptor);
 
 impl Rpc for ReadRecord {
     const NAME: &'static str = "transfer.read_record";

@@ -58,8 +58,8 @@ pub(crate) fn start_server(context: &Arc<Context>) {
         )
     });
     let handler = server.clone();
-    transport.register_handler(move |_, ReadRecord(shard_key, descriptor)| {
-        let replica = handler.context.find_replica(shard_key);
+    transport.register_handler(move |_, ReadRecord(global_shard_id, descriptor)| {
+        let replica = handler.context.find_replica(global_shard_id);
         async move { replica?.get_store().read_record(descriptor).await }
     });
     let bulk_io = context.runtime.get_bulk_io().clone();
@@ -78,14 +78,16 @@ impl Server {
         }: LeaseCheckpoint,
     ) -> Result<Bytes> {
         let Target {
-            shard_key,
+            global_shard_id,
             replica_id,
         } = lease_id.target;
         let create_error = |cause: &str| {
             let source_id = self.context.cluster.get_node_id();
-            Error::Unavailable(format!("shard {shard_key} on peer {source_id} {cause}"))
+            Error::Unavailable(format!(
+                "shard {global_shard_id} on peer {source_id} {cause}"
+            ))
         };
-        let replica = self.context.find_replica(shard_key);
+        let replica = self.context.find_replica(global_shard_id);
         let replica = replica.ok_or_else(|| create_error("is not running"))?;
         let group = replica.get_group();
 
@@ -140,7 +142,7 @@ impl Server {
         if let Some(lease) = self.leases.lock().get_mut(&lease_id) {
             lease.renewal_time = Instant::now();
         }
-        let replica = self.context.find_replica(lease_id.target.shard_key)?;
+        let replica = self.context.find_replica(lease_id.target.global_shard_id)?;
         let group = replica.get_group();
         group
             .get_status()
@@ -183,7 +185,9 @@ impl Server {
                 .cloned()
         };
         let find_in_replica = || {
-            let replica = self.context.find_replica(lease_id?.target.shard_key)?;
+            let replica = self
+                .context
+                .find_replica(lease_id?.target.global_shard_id)?;
             replica.get_store().get_checkpoint().get_file(hash).cloned()
         };
         let find_codebook = || {

@@ -116,7 +116,7 @@ impl Staging {
     }
 
     /// Makes the next `stage_files` verify all files that it takes from the replica directory.
-    pub fn forget_verified_files(&self) {
+    pub fn clear_verified_files(&self) {
         self.verified_hashes.lock().clear();
     }
 

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{NodeId, ReplicaId, ShardKey};
+use liveshard_model::{GlobalShardId, NodeId, ReplicaId};
 use liveshard_replica::to_member;
 use liveshard_shard_map::Shard;
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 pub struct LogMonitor {
     cluster: TestCluster,
     lost_node_ids: Arc<Mutex<BTreeSet<NodeId>>>,
-    recovered_shard_keys: Arc<Mutex<BTreeSet<ShardKey>>>,
+    recovered_global_shard_ids: Arc<Mutex<BTreeSet<GlobalShardId>>>,
 }
 
 #[derive(Default)]
@@ -39,7 +39,7 @@ impl LogMonitor {
         let monitor = Self {
             cluster: cluster.clone(),
             lost_node_ids: Arc::default(),
-            recovered_shard_keys: Arc::default(),
+            recovered_global_shard_ids: Arc::default(),
         };
         cluster.spawn_task(monitor.clone().sample_logs()).detach();
         monitor
@@ -58,12 +58,16 @@ impl LogMonitor {
     /// Runs `recovery`, which may lose committed entries. The checks of the shard then begin anew.
     pub async fn run_shard_recovery<T>(
         &self,
-        shard_key: ShardKey,
+        global_shard_id: GlobalShardId,
         recovery: impl Future<Output = T>,
     ) -> T {
-        self.recovered_shard_keys.lock().insert(shard_key);
+        self.recovered_global_shard_ids
+            .lock()
+            .insert(global_shard_id);
         let (output, ()) = tokio::join!(recovery, sleep(2 * SAMPLE_INTERVAL));
-        self.recovered_shard_keys.lock().remove(&shard_key);
+        self.recovered_global_shard_ids
+            .lock()
+            .remove(&global_shard_id);
         output
     }
 
@@ -77,7 +81,7 @@ impl LogMonitor {
         loop {
             for shard in self.cluster.load_latest_map().iter_shards() {
                 let founder_id = shard.founding_replicas[0].replica_id;
-                if self.recovered_shard_keys.lock().contains(&shard.key) {
+                if self.recovered_global_shard_ids.lock().contains(&shard.key) {
                     records.remove(&founder_id);
                     continue;
                 }

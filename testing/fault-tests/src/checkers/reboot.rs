@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Host, MUTABLE_KEYS, Workload};
 
-/// Bounds both the time to fence a dead node and the time to serve after a start.
+/// Bounds both the time to exclude a dead node and the time to serve after a start.
 pub const REBOOT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 

@@ -7,12 +7,12 @@ use tokio::time::sleep;
 use super::{COLLECTION_NAME, Run};
 use crate::checkers::check_reboot_beside_dead_host;
 
-/// Above the downtime after which a voter is fenced.
-const FENCING_DURATION: Duration = Duration::from_secs(3);
+/// Above the downtime after which a voter is excluded.
+const EXCLUSION_DURATION: Duration = Duration::from_secs(3);
 
 impl Run {
-    /// Two voters fence the third, which then returns and commits writes while the second lags. The
-    /// first reboots twice, and may return with an image that still has the fence.
+    /// Two voters exclude the third, which then returns and commits writes while the second lags. The
+    /// first reboots twice, and may return with an image that still has the restriction.
     pub(super) async fn reboot_beside_isolated_host(&self) {
         let [rebooted_host, isolated_host, lagging_host] = &self.choose_shard_hosts()[..] else {
             return;
@@ -20,7 +20,7 @@ impl Run {
         let mut image = None;
         let first_reboot = async {
             if self.simulation.generate_bool(0.7) {
-                sleep(FENCING_DURATION).await;
+                sleep(EXCLUSION_DURATION).await;
             }
             if self.simulation.generate_bool(0.5) {
                 let _ = rebooted_host.shut_down_node().await;
@@ -37,13 +37,13 @@ impl Run {
             .await;
         let second_reboot = async {
             self.replace_disk(rebooted_host, image.as_ref()).await;
-            sleep(FENCING_DURATION).await;
+            sleep(EXCLUSION_DURATION).await;
         };
         self.block_links(self.list_host_links(isolated_host), second_reboot)
             .await;
     }
 
-    /// Runs after all other faults, on whatever fences and voters they have left.
+    /// Runs after all other faults, on whatever restrictions and voters they have left.
     pub(super) async fn check_final_reboot(&self) {
         let shards = &self.cluster.get_collection(COLLECTION_NAME).shards;
         if self.scenario.host_count < 5 || shards.iter().any(|shard| shard.replicas.len() < 3) {

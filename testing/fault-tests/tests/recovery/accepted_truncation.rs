@@ -23,7 +23,7 @@ async fn remove_file(host: &Host, path: &str) {
 }
 
 /// Restarts `hosts` without their records of the log positions of their peers.
-async fn erase_stamps(hosts: &[Host]) {
+async fn erase_watermarks(hosts: &[Host]) {
     for host in hosts {
         host.machine.restart_process();
         remove_file(host, "wal-stamps").await;
@@ -118,7 +118,7 @@ fn sole_metadata_voter_continues_from_its_cached_map() {
 }
 
 #[test]
-fn only_replica_continues_although_peers_know_a_later_stamp() {
+fn only_replica_continues_although_peers_know_a_later_watermark() {
     for (host_count, downtime) in [2, 3, 4]
         .into_iter()
         .flat_map(|count| [(count, GUARANTEE_TIMEOUT), (count, RECOVERY_TIMEOUT)])
@@ -150,21 +150,21 @@ fn only_replica_survives_a_rejection_that_arrives_after_it_has_served() {
         let (mut peers, map) = (cluster.list_hosts(), cluster.load_latest_map());
         peers.retain(|peer| peer.index != host.index);
         peers.sort_by_key(|peer| map.metadata_group.find_member(peer.get_node_id()).is_none());
-        let witness = peers.pop().unwrap();
+        let observer = peers.pop().unwrap();
         sleep(2 * GUARANTEE_TIMEOUT).await;
         let image = host.machine.get_disk().save_image();
         upsert_marked_point(&host).await;
         sleep(2 * GUARANTEE_TIMEOUT).await;
-        witness.machine.kill_process();
+        observer.machine.kill_process();
         host.machine.cut_power();
-        erase_stamps(&peers).await;
+        erase_watermarks(&peers).await;
         joins::reboot_from_image(&host, &image);
         wait_until(RECOVERY_TIMEOUT, || {
-            (host.find_replica(get_shard_key(&cluster)))
+            (host.find_replica(get_global_shard_id(&cluster)))
                 .is_some_and(|replica| replica.get_group().is_active_sole_voter())
         })
         .await;
-        witness.restart_process();
+        observer.restart_process();
         sleep(2 * GUARANTEE_TIMEOUT).await;
         check_acceptance(&cluster, &workload, &host).await;
         replicated.finish_and_check().await;
@@ -219,12 +219,12 @@ fn only_replica_waits_for_the_cancellation_of_its_transfer() {
         remove_file(&host, "wal-truncated").await;
         assert_remains_unavailable(&workload, [&host]).await;
         let transfer = find_transfer().unwrap();
-        let (shard_key, transfer_id) = (transfer.shard_key, transfer.id);
+        let (global_shard_id, transfer_id) = (transfer.global_shard_id, transfer.id);
         let [wait] = disk_waits::fetch_waits(&host).await.try_into().unwrap();
         let expected_command = format!("liveshard transfers cancel {transfer_id}");
         assert_eq!(wait.remedy.unwrap().command, expected_command);
         let cancellation = cluster.retry_request(|node| async move {
-            let command = Command::abort_transfer(shard_key, transfer_id, "Cancelled");
+            let command = Command::abort_transfer(global_shard_id, transfer_id, "Cancelled");
             node.get_cluster().unwrap().submit_command(command).await
         });
         cancellation.await;
@@ -252,7 +252,7 @@ async fn change_replica_count(cluster: &TestCluster, name: &'static str, replica
 
 /// The host forgets the new voters of one shard, and its own new replicas of other shards.
 #[test]
-fn only_replica_survives_forgotten_transfers_of_other_shards() {
+fn only_replica_survives_unlogged_transfers_of_other_shards() {
     for (replica_count, assumes_current_disk) in [(2, false), (3, false), (2, true)] {
         run_seeds(async |simulation| {
             let (cluster, workload, host) = start_cluster(&simulation, 3).await;
@@ -300,7 +300,7 @@ fn crash_before_the_marker_is_durable_does_not_hide_a_forgotten_drop() {
             Vec::from_iter((hosts.iter()).map(|host| host.machine.get_disk().save_image()));
         change_replica_count(&cluster, NAME, 1).await;
         let host = cluster.list_first_shard_hosts(NAME).remove(0);
-        // Without the stamps of the peers, only the log shows the truncation.
+        // Without the watermarks of the peers, only the log shows the truncation.
         for peer in hosts.iter().filter(|peer| peer.index != host.index) {
             peer.machine.restart_process();
             remove_file(peer, "wal-stamps").await;
@@ -311,7 +311,7 @@ fn crash_before_the_marker_is_durable_does_not_hide_a_forgotten_drop() {
         (hosts.iter().filter(|peer| peer.index != host.index)).for_each(Host::restart_process);
         wait_until(RECOVERY_TIMEOUT, || marker_write.get_hit_count() > 0).await;
         sleep(GUARANTEE_TIMEOUT).await;
-        let replica = host.find_replica(get_shard_key(&cluster)).unwrap();
+        let replica = host.find_replica(get_global_shard_id(&cluster)).unwrap();
         let configuration = replica.get_group().get_status().effective_configuration;
         assert_eq!(configuration.list_voters().count(), 3);
         host.machine.cut_power();
@@ -387,7 +387,7 @@ fn acceptance_and_forced_removal_end_the_wait_beside_a_dead_peer() {
 fn acceptance_does_not_revive_the_boot_record_of_a_rejected_disk() {
     run_seeds(async |simulation| {
         let (cluster, _, old) = start_cluster(&simulation, 3).await;
-        let [witness, lagging] = [1, 2].map(|offset| cluster.get_host((old.index + offset) % 3));
+        let [observer, lagging] = [1, 2].map(|offset| cluster.get_host((old.index + offset) % 3));
         let replicated = Workload::create_collection(&cluster, "replicated", 1, 3).await;
         sleep(2 * GUARANTEE_TIMEOUT).await;
         let restore_boot_record = old.machine.detach_volatile_files();
@@ -399,7 +399,7 @@ fn acceptance_does_not_revive_the_boot_record_of_a_rejected_disk() {
         lagging.machine.kill_process();
         write_key(&replicated, &old).await;
 
-        witness.machine.cut_power();
+        observer.machine.cut_power();
         old.machine.cut_power();
         old.machine.get_disk().restore_image(&image);
         restore_boot_record();
@@ -407,14 +407,14 @@ fn acceptance_does_not_revive_the_boot_record_of_a_rejected_disk() {
         old.restart_process();
         accept_truncation(&old).await;
         assert_remains_unavailable(&replicated, [&old, &lagging]).await;
-        witness.restart_process();
+        observer.restart_process();
         replicated.finish_and_check().await;
     });
 }
 
-/// A fence asserts that the log has every earlier entry, which a salvage has removed.
+/// A restriction asserts that the log has every earlier entry, which a salvage has removed.
 #[test]
-fn salvaged_replica_does_not_rely_on_the_fence_of_its_stop() {
+fn salvaged_replica_does_not_rely_on_the_restriction_of_its_stop() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start_with_options(&simulation, 5, |options| {
             options.wal = Default::default();
@@ -488,15 +488,15 @@ fn salvage_serves_only_the_writes_before_a_damaged_entry_and_only_after_consent(
 fn only_metadata_voter_keeps_its_id_after_a_late_rejection() {
     run_seeds(async |simulation| {
         let (cluster, _, host) = start_cluster(&simulation, 2).await;
-        let (node_id, witness) = (host.get_node_id(), cluster.get_host(1));
+        let (node_id, observer) = (host.get_node_id(), cluster.get_host(1));
         let image = host.machine.get_disk().save_image();
         upsert_marked_point(&host).await;
         sleep(2 * GUARANTEE_TIMEOUT).await;
-        witness.machine.kill_process();
+        observer.machine.kill_process();
         host.update_options(|options| options.replication.assumes_current_disk = true);
         joins::reboot_from_image(&host, &image);
         assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
-        witness.restart_process();
+        observer.restart_process();
         sleep(RECOVERY_TIMEOUT).await;
         assert_eq!(
             host.find_node_id(),
@@ -512,7 +512,7 @@ fn only_metadata_voter_keeps_its_id_after_a_late_rejection() {
 fn late_rejection_of_the_only_metadata_voter_leaves_no_diverged_maps() {
     run_seeds(async |simulation| {
         let (cluster, _, host) = start_cluster(&simulation, 2).await;
-        let witness = cluster.get_host(1);
+        let observer = cluster.get_host(1);
         let create_alias = async |name: &str| {
             let operations = vec![AliasOperation::Create(Alias {
                 alias_name: name.into(),
@@ -525,15 +525,15 @@ fn late_rejection_of_the_only_metadata_voter_leaves_no_diverged_maps() {
         let image = host.machine.get_disk().save_image();
         create_alias("lost").await;
         sleep(2 * GUARANTEE_TIMEOUT).await;
-        witness.machine.kill_process();
+        observer.machine.kill_process();
         host.update_options(|options| options.replication.assumes_current_disk = true);
         joins::reboot_from_image(&host, &image);
         assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
         create_alias("new").await;
-        witness.restart_process();
+        observer.restart_process();
         sleep(RECOVERY_TIMEOUT).await;
         accept_truncation(&host).await;
         sleep(RECOVERY_TIMEOUT).await;
-        assert_eq!(witness.load_map().unwrap(), host.load_map().unwrap());
+        assert_eq!(observer.load_map().unwrap(), host.load_map().unwrap());
     });
 }

@@ -71,7 +71,9 @@ fn replicas_with_different_files_repair_each_other_by_records() {
         // The first replica stores the two points in separate files, and the second one together.
         upsert_key(100).await;
         sleep(Duration::from_millis(300)).await;
-        let replica = hosts[0].find_replica(get_shard_key(&cluster)).unwrap();
+        let replica = hosts[0]
+            .find_replica(get_global_shard_id(&cluster))
+            .unwrap();
         replica.get_group().create_checkpoint().await.unwrap();
         let intact_paths = list_record_files(&hosts[0]);
         upsert_key(101).await;
@@ -87,7 +89,8 @@ fn replicas_with_different_files_repair_each_other_by_records() {
             wait_for_repair(host, "replicas").await;
         }
         // The open handles must refer to the repaired inodes.
-        for replica in (hosts.iter()).filter_map(|host| host.find_replica(get_shard_key(&cluster)))
+        for replica in
+            (hosts.iter()).filter_map(|host| host.find_replica(get_global_shard_id(&cluster)))
         {
             let view = replica.get_store().load_view();
             let rows = view.get_live_rows().iter().collect_vec();
@@ -98,7 +101,7 @@ fn replicas_with_different_files_repair_each_other_by_records() {
 }
 
 #[test]
-fn node_starts_with_an_unreadable_codebook_or_stamp_file() {
+fn node_starts_with_an_unreadable_codebook_or_watermark_file() {
     for is_codebook in [false, true] {
         run_seeds(async |simulation| {
             let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
@@ -152,7 +155,7 @@ fn scrub_verifies_the_files_that_were_due_while_the_node_was_down() {
         let _repairs = (host.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
         host.restart_process();
         sleep(SCRUB_INTERVAL / 4).await;
-        let replica = host.find_replica(get_shard_key(&cluster)).unwrap();
+        let replica = host.find_replica(get_global_shard_id(&cluster)).unwrap();
         assert_eq!(
             replica.get_store().list_suspect_files().len(),
             expected_count

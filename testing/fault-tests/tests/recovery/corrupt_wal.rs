@@ -148,7 +148,7 @@ fn outdated_files_are_deleted_early_only_if_the_rebuild_needs_their_space() {
             drop(copies);
             cluster.wait_for_convergence().await;
             workload.finish_and_check().await;
-            assert!(host.find_replica(get_shard_key(&cluster)).is_some());
+            assert!(host.find_replica(get_global_shard_id(&cluster)).is_some());
         }
     });
 }
@@ -250,7 +250,7 @@ fn outdated_files_of_a_deleted_collection_block_no_rebuild() {
         host.restart_process();
         wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
         cluster.wait_for_convergence().await;
-        assert!(host.find_replica(get_shard_key(&cluster)).is_some());
+        assert!(host.find_replica(get_global_shard_id(&cluster)).is_some());
         assert!(disk.list_files("orphaned").is_empty());
     });
 }

@@ -131,7 +131,7 @@ fn scrub_repairs_a_file_that_has_another_corrupt_chunk_on_each_replica() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 2, SCRUB_INTERVAL).await;
         let hosts = cluster.list_first_shard_hosts(NAME);
-        let find_replica = |host: &Host| host.find_replica(get_shard_key(&cluster)).unwrap();
+        let find_replica = |host: &Host| host.find_replica(get_global_shard_id(&cluster)).unwrap();
         let replicas = hosts.iter().map(find_replica).collect_vec();
         let [first, second] = [0, 1].map(|index| replicas[index].get_store().get_checkpoint());
         let mut files = first.get_manifest().get_files().iter();

@@ -59,7 +59,8 @@ fn group_that_has_lost_versions_acknowledges_no_command() {
         let cluster = TestCluster::start(&simulation, 4).await;
         let hosts = cluster.list_hosts();
         sleep(GUARANTEE_TIMEOUT).await;
-        let saves = (hosts[3].machine.get_failpoints()).hold_failpoint("replication.save_stamps");
+        let saves =
+            (hosts[3].machine.get_failpoints()).hold_failpoint("replication.save_watermarks");
         let images =
             Vec::from_iter((hosts[..3].iter()).map(|host| host.machine.get_disk().save_image()));
         Workload::create_collection(&cluster, NAME, 1, 1).await;

@@ -26,7 +26,7 @@ async fn create_divergent_survivors(
     sleep(GUARANTEE_TIMEOUT).await;
     simulation.get_network().set_latency_ms(5..=5);
     let get_group = |host: &Host| {
-        host.find_replica(get_shard_key(&cluster))
+        host.find_replica(get_global_shard_id(&cluster))
             .unwrap()
             .get_group()
             .clone()

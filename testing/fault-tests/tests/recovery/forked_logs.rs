@@ -95,7 +95,7 @@ fn forked_founder_rejoins_after_an_inapplicable_command() {
             founder.machine.get_disk().save_image(),
         );
         (0..2).for_each(|_| cluster.add_host().restart_process());
-        forgotten_voters::replicate_collection(&cluster).await;
+        unknown_voters::replicate_collection(&cluster).await;
         cluster.wait_for_convergence().await;
         let list_peer_ids = || [1, 2].map(|index| cluster.get_host(index).get_node_id());
         let peer_ids = list_peer_ids();

@@ -234,7 +234,7 @@ fn one_full_node_of_three_fails_no_request_and_catches_up() {
             sleep(Duration::from_millis(100)).await;
         }
         let [full_index, current_index] = [0, 1].map(|index| {
-            let replica = hosts[index].find_replica(get_shard_key(&cluster));
+            let replica = hosts[index].find_replica(get_global_shard_id(&cluster));
             replica.map(|replica| replica.get_group().get_progress().last_index)
         });
         assert!(full_index < current_index);
@@ -284,7 +284,9 @@ fn outdated_replica_takes_the_space_of_the_reserve_file() {
         workload.load_static_points(3000).await;
         sleep(Duration::from_secs(20)).await;
         let [current_bytes, outdated_bytes] = [0, 2].map(|index| {
-            let replica = hosts[index].find_replica(get_shard_key(&cluster)).unwrap();
+            let replica = hosts[index]
+                .find_replica(get_global_shard_id(&cluster))
+                .unwrap();
             replica
                 .get_store()
                 .get_checkpoint()

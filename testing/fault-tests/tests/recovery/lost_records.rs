@@ -62,7 +62,7 @@ fn index_build_completes_beside_a_corrupt_record() {
             host.run_request(async |node| node.set_payload_index(NAME, key, Some(schema)).await);
         creation.await.unwrap();
         sleep(RECOVERY_TIMEOUT).await;
-        let replica = host.find_replica(get_shard_key(&cluster)).unwrap();
+        let replica = host.find_replica(get_global_shard_id(&cluster)).unwrap();
         let view = replica.get_store().load_view();
         view.get_field_index(&"price".parse().unwrap()).is_some()
     });

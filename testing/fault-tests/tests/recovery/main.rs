@@ -8,8 +8,6 @@ mod damaged_metadata;
 mod damaged_wal;
 mod disk_waits;
 mod divergent_survivors;
-mod fences;
-mod forgotten_voters;
 mod forked_logs;
 mod founding;
 mod full_disk;
@@ -21,6 +19,7 @@ mod map_forks;
 mod minimum_version;
 mod missing_identity;
 mod node_majority;
+mod observed_stops;
 mod old_disk;
 mod operations;
 mod overwritten_commands;
@@ -30,19 +29,20 @@ mod readiness;
 mod removals;
 mod repeated_recoveries;
 mod replica_health;
+mod restrictions;
 mod rollback_evidence;
 mod slow_drops;
 mod space_admission;
 mod transfer_progress;
 mod truncated_wal;
 mod uncached_joins;
+mod unknown_voters;
 mod unstored_maps;
-mod witnessed_stops;
 
 use std::ops::Range;
 
 use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, TestCluster, Workload, assert_error_contains};
-use liveshard_model::ShardKey;
+use liveshard_model::GlobalShardId;
 use liveshard_simulator::{Simulation, run_simulation};
 
 const NAME: &str = "products";
@@ -68,7 +68,7 @@ async fn load_collection(cluster: &TestCluster, replication_factor: u32) -> Work
     workload
 }
 
-fn get_shard_key(cluster: &TestCluster) -> ShardKey {
+fn get_global_shard_id(cluster: &TestCluster) -> GlobalShardId {
     cluster.get_collection(NAME).shards[0].key
 }
 

@@ -144,7 +144,7 @@ fn lagging_survivors_cannot_outvote_the_most_up_to_date_one() {
         if let Err(error) = recover_metadata(current, true).await {
             assert!(error.to_string().contains("has a majority"), "{error}");
         }
-        let replica = current.find_replica(get_shard_key(&cluster)).unwrap();
+        let replica = current.find_replica(get_global_shard_id(&cluster)).unwrap();
         let replica_id = replica.get_group().get_member().replica_id;
         drop(replica);
         let stalls = Vec::from_iter(survivors[1..].iter().map(|host| {
@@ -283,7 +283,7 @@ fn target_of_an_unfinished_transfer_is_a_survivor() {
             )
             .await;
         wait_until(RECOVERY_TIMEOUT, || {
-            target.find_replica(get_shard_key(&cluster)).is_some()
+            target.find_replica(get_global_shard_id(&cluster)).is_some()
         })
         .await;
         stop_hosts(&sources).await;
@@ -424,7 +424,7 @@ fn survivor_abandons_the_checkpoint_of_a_lost_leader() {
             // A replica that has not caught up does not cancel its copy.
             let apply = is_apply_delayed.then(|| {
                 let group = survivor
-                    .find_replica(get_shard_key(&cluster))
+                    .find_replica(get_global_shard_id(&cluster))
                     .unwrap()
                     .get_group()
                     .clone();

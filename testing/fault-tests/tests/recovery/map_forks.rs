@@ -178,7 +178,7 @@ async fn skip_versions_beside_late_node(simulation: &Simulation) -> (TestCluster
     let hosts = cluster.list_hosts();
     let lost_id = hosts[0].get_node_id();
     hosts[3].machine.kill_process();
-    // The other replicas fence host 3, so that they do not wait for it after the power loss.
+    // The other replicas exclude host 3, so that they do not wait for it after the power loss.
     sleep(GUARANTEE_TIMEOUT).await;
     disk_waits::reboot_cluster(&cluster, &hosts[1..3]).await;
     cluster

@@ -180,7 +180,9 @@ fn minority_with_a_shard_quorum_refuses_writes_from_the_start_of_a_split() {
         let cluster = TestCluster::start(&simulation, 5).await;
         let workload = load_collection(&cluster, 3).await;
         let minority = &cluster.list_first_shard_hosts(NAME)[..2];
-        let replica = minority[0].find_replica(get_shard_key(&cluster)).unwrap();
+        let replica = minority[0]
+            .find_replica(get_global_shard_id(&cluster))
+            .unwrap();
         let last_index = replica.get_group().get_progress().last_index;
         (simulation.get_network()).isolate_nodes(minority.iter().map(|host| &host.machine));
         let writes = iproduct!(minority, [0, 1, 100, 1000]).map(async |(host, delay_ms)| {

@@ -46,7 +46,7 @@ async fn reboot_beside_dead_host(simulation: &Simulation) -> (Workload, [Host; 3
 }
 
 /// Returns a dead host with the only copy of a write, a host that forgot it, and one that missed it.
-async fn roll_back_beside_dead_witness(
+async fn roll_back_beside_dead_observer(
     simulation: &Simulation,
     stop_host: fn(&SimulatedNode),
 ) -> (Workload, LogMonitor, [Host; 3]) {
@@ -58,16 +58,16 @@ async fn roll_back_beside_dead_witness(
 async fn roll_back_write(
     cluster: &TestCluster,
     workload: &Workload,
-    [witness, old, lagging]: &[Host; 3],
+    [observer, old, lagging]: &[Host; 3],
     stop_host: fn(&SimulatedNode),
 ) -> LogMonitor {
     let (monitor, network) = (LogMonitor::start(cluster), cluster.simulation.get_network());
     network.isolate_nodes([&lagging.machine]);
     sleep(GUARANTEE_TIMEOUT).await;
     let image = old.machine.get_disk().save_image();
-    write_key(workload, witness).await;
+    write_key(workload, observer).await;
 
-    witness.machine.cut_power();
+    observer.machine.cut_power();
     monitor.record_disk_loss(old.get_node_id());
     stop_host(&old.machine);
     old.machine.get_disk().restore_image(&image);
@@ -79,25 +79,25 @@ async fn roll_back_write(
 }
 
 #[test]
-fn old_disk_loses_no_write_while_its_only_witness_is_unreachable() {
+fn old_disk_loses_no_write_while_its_only_observer_is_unreachable() {
     for stop_host in [SimulatedNode::kill_process, SimulatedNode::cut_power] {
         run_seeds(async |simulation| {
-            let (workload, _monitor, [witness, ..]) =
-                roll_back_beside_dead_witness(&simulation, stop_host).await;
-            witness.restart_process();
+            let (workload, _monitor, [observer, ..]) =
+                roll_back_beside_dead_observer(&simulation, stop_host).await;
+            observer.restart_process();
             workload.finish_and_check().await;
         });
     }
 }
 
 #[test]
-fn old_disk_loses_no_write_while_its_only_witness_opens_the_replica() {
+fn old_disk_loses_no_write_while_its_only_observer_opens_the_replica() {
     run_seeds(async |simulation| {
-        let (workload, _monitor, [witness, old, lagging]) =
-            roll_back_beside_dead_witness(&simulation, SimulatedNode::cut_power).await;
-        let failpoints = witness.machine.get_failpoints();
+        let (workload, _monitor, [observer, old, lagging]) =
+            roll_back_beside_dead_observer(&simulation, SimulatedNode::cut_power).await;
+        let failpoints = observer.machine.get_failpoints();
         let opening = failpoints.hold_failpoint("transfer.open_replica");
-        witness.restart_process();
+        observer.restart_process();
         assert_remains_unavailable(&workload, [&old, &lagging]).await;
         drop(opening);
         workload.finish_and_check().await;
@@ -181,7 +181,7 @@ fn hosts_reboot_in_order_beside_a_dead_one() {
 
 #[test]
 fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
-    for is_witness_restarted in [false, true] {
+    for is_observer_restarted in [false, true] {
         run_seeds(async |simulation| {
             let (_, workload, [dead, old, lagging]) = start_cluster(&simulation).await;
             dead.machine.cut_power();
@@ -189,7 +189,7 @@ fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
             power_off_in_order(&old).await;
             let image = old.machine.get_disk().save_image();
             let saves =
-                (lagging.machine.get_failpoints()).hold_failpoint("replication.save_stamps");
+                (lagging.machine.get_failpoints()).hold_failpoint("replication.save_watermarks");
             dead.restart_process();
             old.restart_process();
             sleep(REBUILD_DELAY).await;
@@ -199,7 +199,7 @@ fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
 
             dead.machine.cut_power();
             old.machine.cut_power();
-            if is_witness_restarted {
+            if is_observer_restarted {
                 lagging.restart_process();
             }
             drop(saves);
@@ -221,13 +221,14 @@ pub(super) fn corrupt_replica_files(host: &Host) {
 }
 
 #[test]
-fn old_disk_loses_no_write_while_its_only_witness_cannot_open_the_replica() {
+fn old_disk_loses_no_write_while_its_only_observer_cannot_open_the_replica() {
     run_seeds(async |simulation| {
-        let (workload, _monitor, [witness, old, lagging]) =
-            roll_back_beside_dead_witness(&simulation, SimulatedNode::cut_power).await;
-        let installs = (witness.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
-        corrupt_replica_files(&witness);
-        witness.restart_process();
+        let (workload, _monitor, [observer, old, lagging]) =
+            roll_back_beside_dead_observer(&simulation, SimulatedNode::cut_power).await;
+        let installs =
+            (observer.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        corrupt_replica_files(&observer);
+        observer.restart_process();
         assert_remains_unavailable(&workload, [&old, &lagging]).await;
         drop(installs);
         workload.finish_and_check().await;
@@ -254,13 +255,13 @@ fn refused_join_does_not_end_the_wait_for_its_predecessor() {
         let (cluster, workload, hosts) = start_cluster(&simulation).await;
         Workload::create_collection(&cluster, "unreplicated", 3, 1).await;
         let _monitor = roll_back_write(&cluster, &workload, &hosts, SimulatedNode::cut_power).await;
-        let [witness, old, lagging] = &hosts;
-        let image = witness.machine.get_disk().save_image();
-        witness.restart_with_empty_disk();
+        let [observer, old, lagging] = &hosts;
+        let image = observer.machine.get_disk().save_image();
+        observer.restart_with_empty_disk();
         assert_remains_unavailable(&workload, [old, lagging]).await;
-        witness.machine.cut_power();
-        witness.machine.get_disk().restore_image(&image);
-        witness.restart_process();
+        observer.machine.cut_power();
+        observer.machine.get_disk().restore_image(&image);
+        observer.restart_process();
         workload.finish_and_check().await;
     });
 }
@@ -271,12 +272,12 @@ fn refused_removal_does_not_end_the_wait_for_the_node() {
         let (cluster, workload, hosts) = start_cluster(&simulation).await;
         Workload::create_collection(&cluster, "unreplicated", 3, 1).await;
         let _monitor = roll_back_write(&cluster, &workload, &hosts, SimulatedNode::cut_power).await;
-        let ([witness, old, lagging], network) = (&hosts, simulation.get_network());
-        let node_id = witness.get_node_id();
-        let opening = (witness.machine.get_failpoints()).hold_failpoint("transfer.open_replica");
-        witness.restart_process();
+        let ([observer, old, lagging], network) = (&hosts, simulation.get_network());
+        let node_id = observer.get_node_id();
+        let opening = (observer.machine.get_failpoints()).hold_failpoint("transfer.open_replica");
+        observer.restart_process();
         sleep(GUARANTEE_TIMEOUT).await;
-        network.block_link(&witness.machine, &old.machine);
+        network.block_link(&observer.machine, &old.machine);
         sleep(GUARANTEE_TIMEOUT).await;
         let removal =
             lagging.run_request(|node| async move { node.remove_node(node_id, true).await });
@@ -311,9 +312,10 @@ fn metadata_voter_without_a_log_blocks_no_start_of_all_nodes() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 2).await;
         let (workload, old) = (load_collection(&cluster, 1).await, cluster.add_host());
-        let hold_stamps =
-            |host: Host| (host.machine.get_failpoints()).hold_failpoint("replication.save_stamps");
-        let _saves = Vec::from_iter(cluster.list_hosts().into_iter().map(hold_stamps));
+        let hold_watermarks = |host: Host| {
+            (host.machine.get_failpoints()).hold_failpoint("replication.save_watermarks")
+        };
+        let _saves = Vec::from_iter(cluster.list_hosts().into_iter().map(hold_watermarks));
         let install = (old.machine.get_failpoints()).hold_failpoint("cluster.fetch_checkpoint");
         old.restart_process();
         install.wait_for_hits(1).await;

@@ -86,7 +86,9 @@ fn reboot_during_maintenance_copies_no_shard_after_a_move_of_the_leader() {
         workload.finish_and_check().await;
         assert_eq!(installs.get_hit_count(), 0);
         let target = cluster.find_host(to_node_id).unwrap();
-        let replica = target.find_replica(crate::get_shard_key(&cluster)).unwrap();
+        let replica = target
+            .find_replica(crate::get_global_shard_id(&cluster))
+            .unwrap();
         wait_until(RECOVERY_TIMEOUT, || {
             replica.get_group().get_status().is_leader
         })

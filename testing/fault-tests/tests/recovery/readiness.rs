@@ -109,7 +109,7 @@ fn only_replica_that_cannot_be_opened_leaves_its_node_ready() {
         assert!(
             cluster
                 .get_host(0)
-                .find_replica(get_shard_key(&cluster))
+                .find_replica(get_global_shard_id(&cluster))
                 .is_none()
         );
     });

@@ -25,7 +25,7 @@ pub(super) async fn request_move(source: &Host, target: &Host) {
 /// Returns the hosts without a replica of `NAME`.
 pub(super) fn list_free_hosts(cluster: &TestCluster) -> Vec<Host> {
     let mut hosts = cluster.list_hosts();
-    hosts.retain(|host| host.find_replica(get_shard_key(cluster)).is_none());
+    hosts.retain(|host| host.find_replica(get_global_shard_id(cluster)).is_none());
     hosts
 }
 
@@ -103,7 +103,7 @@ fn move_does_not_complete_to_a_removed_target() {
                 force: true,
             },
             Command::AdvanceTransfer {
-                shard_key: shard.key,
+                global_shard_id: shard.key,
                 transfer_id: shard.transfer.as_ref().unwrap().id,
                 event: TransferEvent::Complete,
             },

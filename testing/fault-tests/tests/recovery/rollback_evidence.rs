@@ -2,7 +2,7 @@
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY};
 use liveshard_history::Write;
-use liveshard_model::{Fence, NodeId, OperatorService, Service};
+use liveshard_model::{NodeId, OperatorService, QuorumRestriction, Service};
 use liveshard_runtime::FileFormat;
 use liveshard_wal::{Wal, WalOptions};
 use tokio::time::sleep;
@@ -117,7 +117,7 @@ fn sole_voter_waits_for_the_target_of_its_aborted_transfer() {
 }
 
 #[test]
-fn assumed_disk_enforces_its_recorded_fence() {
+fn assumed_disk_enforces_its_recorded_restriction() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 5).await;
         let workload = load_collection(&cluster, 3).await;
@@ -174,8 +174,8 @@ const HARD_STATE_FORMAT: FileFormat = FileFormat {
     version: 2,
 };
 
-/// Adds the witnessed stop of release 0.2.0 to each hard state of the stopped `host`.
-async fn write_witnessed_stop(host: &Host, witness_id: NodeId) {
+/// Adds the observed stop of release 0.2.0 to each hard state of the stopped `host`.
+async fn write_observed_stop(host: &Host, observer_id: NodeId) {
     let runtime = host.machine.restart_process();
     let task = runtime.clone().spawn_task(async move {
         let wal = Wal::open(&runtime, WalOptions::default()).await.unwrap();
@@ -186,9 +186,12 @@ async fn write_witnessed_stop(host: &Host, witness_id: NodeId) {
                     1 => Ok((postcard::from_bytes(body)?, Vec::new())),
                     _ => postcard::from_bytes(body),
                 });
-            let (hard_state, fences): (HardState, Vec<Fence>) = decoded.unwrap();
-            let encoded =
-                HARD_STATE_FORMAT.encode_value(&(hard_state, fences, Some((1_u64, witness_id))));
+            let (hard_state, restrictions): (HardState, Vec<QuorumRestriction>) = decoded.unwrap();
+            let encoded = HARD_STATE_FORMAT.encode_value(&(
+                hard_state,
+                restrictions,
+                Some((1_u64, observer_id)),
+            ));
             let sequence = wal.set_hard_state(replica_id, encoded);
             wal.wait_until_durable(sequence).await;
         }
@@ -216,7 +219,7 @@ fn replica_whose_hard_state_is_lost_repeats_no_term_of_its_log() {
             host.restart_process();
             sleep(GUARANTEE_TIMEOUT).await;
             write_key(&workload, &host).await;
-            let replica = host.find_replica(get_shard_key(&cluster)).unwrap();
+            let replica = host.find_replica(get_global_shard_id(&cluster)).unwrap();
             let term = replica.get_group().get_status().term;
             assert!(
                 term > previous_term,
@@ -232,13 +235,13 @@ fn stop_of_release_0_2_0_is_no_evidence_of_a_current_disk() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let (workload, network) = (load_collection(&cluster, 3).await, simulation.get_network());
-        let [dead, old, witness] = [0, 1, 2].map(|index| cluster.get_host(index));
+        let [dead, old, observer] = [0, 1, 2].map(|index| cluster.get_host(index));
         sleep(GUARANTEE_TIMEOUT).await;
         old.shut_down_node().await.unwrap();
-        write_witnessed_stop(&old, witness.get_node_id()).await;
+        write_observed_stop(&old, observer.get_node_id()).await;
         let image = old.machine.get_disk().save_image();
 
-        network.isolate_nodes([&witness.machine]);
+        network.isolate_nodes([&observer.machine]);
         restart_with_assumed_disk(&old);
         sleep(2 * GUARANTEE_TIMEOUT).await;
         write_key(&workload, &dead).await;
@@ -247,14 +250,14 @@ fn stop_of_release_0_2_0_is_no_evidence_of_a_current_disk() {
         old.update_options(|options| options.replication.assumes_current_disk = false);
         reboot_from_image(&old, &image);
         network.heal_partitions();
-        assert_remains_unavailable(&workload, [&old, &witness]).await;
+        assert_remains_unavailable(&workload, [&old, &observer]).await;
         dead.restart_process();
         workload.finish_and_check().await;
     });
 }
 
 #[test]
-fn old_disk_waits_for_the_verdict_of_a_slow_peer() {
+fn old_disk_waits_for_the_response_of_a_slow_peer() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 5).await;
         let (workload, network) = (load_collection(&cluster, 3).await, simulation.get_network());
@@ -282,7 +285,7 @@ fn old_disk_waits_for_the_verdict_of_a_slow_peer() {
         restart_with_assumed_disk(old);
         for _ in 0..200 {
             sleep(GUARANTEE_TIMEOUT / 200).await;
-            let replica = old.find_replica(get_shard_key(&cluster));
+            let replica = old.find_replica(get_global_shard_id(&cluster));
             assert!(replica.is_none_or(|replica| replica.get_group().get_status().is_recovering));
         }
     });

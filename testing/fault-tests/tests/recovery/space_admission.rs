@@ -192,7 +192,9 @@ fn outdated_replica_deletes_its_files_if_the_manifest_does_not_fit_beside_them()
         fetch.wait_for_hits(1).await;
         sleep(Duration::from_secs(5)).await;
         let [current, outdated] = [0, 2].map(|index| {
-            let replica = hosts[index].find_replica(get_shard_key(&cluster)).unwrap();
+            let replica = hosts[index]
+                .find_replica(get_global_shard_id(&cluster))
+                .unwrap();
             replica
                 .get_store()
                 .get_checkpoint()
@@ -211,7 +213,7 @@ fn outdated_replica_deletes_its_files_if_the_manifest_does_not_fit_beside_them()
         drop(fetch);
         wait_until(RECOVERY_TIMEOUT, || {
             let [leader, follower] = [0, 2].map(|index| {
-                let replica = hosts[index].find_replica(get_shard_key(&cluster));
+                let replica = hosts[index].find_replica(get_global_shard_id(&cluster));
                 replica.map(|replica| replica.get_group().get_progress().applied_index)
             });
             leader == follower
@@ -237,7 +239,9 @@ fn outdated_replica_deletes_its_files_after_an_election_during_a_failed_copy() {
         let fetch = (machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
         hosts[2].restart_process();
         fetch.wait_for_hits(1).await;
-        let replica = hosts[2].find_replica(get_shard_key(&cluster)).unwrap();
+        let replica = hosts[2]
+            .find_replica(get_global_shard_id(&cluster))
+            .unwrap();
         let group = replica.get_group().clone();
         drop(replica);
         let staging_term = group.get_status().term;

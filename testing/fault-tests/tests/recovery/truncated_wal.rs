@@ -145,7 +145,7 @@ fn damaged_last_batch_is_refused_until_the_operator_accepts_the_loss() {
             host.update_options(|options| {
                 options.replication.assumes_current_disk = assumes_current_disk
             });
-            // No peer remembers the last stamp.
+            // No peer remembers the last watermark.
             cluster
                 .list_hosts()
                 .iter()

@@ -112,7 +112,7 @@ fn shard_that_is_recreated_during_its_restore_is_sealed_again() {
         let id = begin_restore(&host, RestoreInput::Backup { name }).await;
 
         let command = Command::QueueTransfer(TransferRequest {
-            shard_key: shards[0].key,
+            global_shard_id: shards[0].key,
             added_node_id: Some(lost_host.get_node_id()),
             removed_node_id: Some(founder.get_node_id()),
             source_node_id: None,

@@ -6,10 +6,10 @@ use object_store::ObjectStoreExt;
 use crate::fixture::*;
 
 fn find_host_without_replica(fixture: &Fixture) -> Host {
-    let shard_key = fixture.cluster.get_collection(SOURCE).shards[0].key;
+    let global_shard_id = fixture.cluster.get_collection(SOURCE).shards[0].key;
     let mut hosts = fixture.cluster.list_hosts().into_iter();
     hosts
-        .find(|host| host.find_replica(shard_key).is_none())
+        .find(|host| host.find_replica(global_shard_id).is_none())
         .unwrap()
 }
 

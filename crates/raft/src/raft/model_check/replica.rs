@@ -94,7 +94,7 @@ impl Hash for Raft {
             recovery,
             recipient_ids,
             refused_candidate,
-            fenced_index,
+            restricted_index,
             live_nodes,
             condition,
             replicated_index,
@@ -106,7 +106,7 @@ impl Hash for Raft {
         (member, hard_state, durable_hard_state, log, pending_writes).hash(hasher);
         (configuration, decided_configuration, last_stale_vote_term).hash(hasher);
         (leadership, following, election, recovery, live_nodes).hash(hasher);
-        (recipient_ids, refused_candidate, fenced_index).hash(hasher);
+        (recipient_ids, refused_candidate, restricted_index).hash(hasher);
         (condition, replicated_index, catch_up_index, nonce, effects).hash(hasher);
     }
 }

@@ -106,7 +106,7 @@ impl Group {
             images.insert(member, self.replicas[&member].disk.clone());
             return;
         };
-        // A voter set of one has no other witness. Only the WAL stamps detect its old disk.
+        // A voter set of one has no other voter to ask. Only the WAL watermarks detect its old disk.
         let later_entries = &self.replicas[&member].entries[image.checkpoint.id.index as usize..];
         let mut configurations = later_entries
             .iter()

@@ -6,7 +6,7 @@ mod queue;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use liveshard_model::{NodeId, ShardKey, TransferId};
+use liveshard_model::{GlobalShardId, NodeId, TransferId};
 
 use crate::{Command, NodeState, Planner, Shard, TransferCause, TransferRequest};
 
@@ -39,9 +39,9 @@ impl UsedSlots {
 struct Scheduler<'a> {
     planner: Planner<'a>,
     loads: BTreeMap<NodeId, NodeLoad>,
-    busy_shards: BTreeSet<ShardKey>,
+    busy_shards: BTreeSet<GlobalShardId>,
     /// Includes the transfers that the current pass has started.
-    running_requests: BTreeMap<ShardKey, TransferRequest>,
+    running_requests: BTreeMap<GlobalShardId, TransferRequest>,
     /// Valid until `running_requests` changes.
     aligned_targets: BTreeMap<endpoints::AlignmentKey, Option<NodeId>>,
     commands: Vec<Command>,
@@ -91,7 +91,7 @@ impl<'a> Scheduler<'a> {
             scheduler.edit_load(replica.node_id).replica_count += 1;
         }
         for transfer in planner.map.iter_transfers() {
-            scheduler.busy_shards.insert(transfer.shard_key);
+            scheduler.busy_shards.insert(transfer.global_shard_id);
             if transfer.is_running() {
                 scheduler.add_load(&transfer.to_request());
                 if !planner
@@ -215,7 +215,7 @@ impl<'a> Scheduler<'a> {
         // Target selection visits every node, so the cheap conditions come first.
         let source_id = (self.select_source(shard)).filter(|&id| self.can_send(id, cause))?;
         Some(TransferRequest {
-            shard_key: shard.key,
+            global_shard_id: shard.key,
             added_node_id: Some(self.select_target(shard, removed_node_id)?),
             removed_node_id,
             source_node_id: Some(source_id),
@@ -282,10 +282,13 @@ impl<'a> Scheduler<'a> {
     }
 
     fn add_load(&mut self, request: &TransferRequest) {
-        self.running_requests.insert(request.shard_key, *request);
+        self.running_requests
+            .insert(request.global_shard_id, *request);
         self.aligned_targets.clear();
         if let Some(node_id) = request.added_node_id {
-            let byte_count = self.planner.estimate_required_bytes(request.shard_key);
+            let byte_count = self
+                .planner
+                .estimate_required_bytes(request.global_shard_id);
             let load = self.edit_load(node_id);
             load.replica_count += 1;
             load.reserved_byte_count += byte_count;
@@ -307,7 +310,7 @@ impl<'a> Scheduler<'a> {
 
 fn create_removal(shard: &Shard, node_id: NodeId, cause: TransferCause) -> TransferRequest {
     TransferRequest {
-        shard_key: shard.key,
+        global_shard_id: shard.key,
         added_node_id: None,
         removed_node_id: Some(node_id),
         source_node_id: None,

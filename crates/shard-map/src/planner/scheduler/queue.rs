@@ -18,7 +18,7 @@ impl Scheduler<'_> {
     ) {
         let map = self.planner.map;
         let shard = map
-            .get_shard(request.shard_key)
+            .get_shard(request.global_shard_id)
             .expect("a queued shard exists");
         if self.busy_shards.contains(&shard.key) {
             return;
@@ -37,7 +37,7 @@ impl Scheduler<'_> {
     pub(super) fn schedule_balancing_moves(&mut self, moves: Vec<QueuedMove>) {
         let planner = self.planner;
         let get_shard = |moves: &[QueuedMove]| {
-            (planner.map.get_shard(moves[0].1.shard_key)).expect("a queued shard exists")
+            (planner.map.get_shard(moves[0].1.global_shard_id)).expect("a queued shard exists")
         };
         let mut groups = self.group_by_shard(moves);
         groups.retain(|moves| {
@@ -79,7 +79,7 @@ impl Scheduler<'_> {
         let round_count = max_target_count.div_ceil(self.planner.policy.max_transfers_per_node);
         let groups = moves
             .into_iter()
-            .into_group_map_by(|(_, request)| request.shard_key);
+            .into_group_map_by(|(_, request)| request.global_shard_id);
         (groups.into_values())
             .sorted_by_key(|moves| (Reverse(moves.len().checked_sub(round_count)), moves[0].0))
             .collect()

@@ -13,33 +13,33 @@ use crate::context::Context;
 /// The map no longer has the id of a retired transfer, and never allocates this one.
 const RETIRED_TRANSFER_ID: TransferId = TransferId(0);
 
-enum ForgottenTransfer {
+enum UnloggedTransfer {
     /// The map adds a voter to a sole voter only after that one has stored the joint configuration.
     Addition,
     /// The map retires a transfer that leaves one voter only after that one has stored the decision.
     Drop(Decision),
 }
 
-pub(crate) async fn detect_forgotten_transfers(
+pub(crate) async fn detect_unlogged_transfers(
     context: &Context,
     replica: &ShardReplica,
 ) -> Infallible {
     let (replication, group) = (&context.replication, replica.get_group());
     let mut maps = context.cluster.subscribe_map();
     loop {
-        let transfer = find_forgotten_transfer(&context.cluster.load_map(), replica);
+        let transfer = find_unlogged_transfer(&context.cluster.load_map(), replica);
         match transfer {
             None => {}
-            Some(ForgottenTransfer::Addition) => {
+            Some(UnloggedTransfer::Addition) => {
                 tracing::error!("the log lacks voters that the map has added");
                 // A passive replica learns the configuration from the report of another voter.
                 if group.is_active_sole_voter() || !replication.has_only_replica() {
-                    replication.mark_as_behind();
+                    replication.mark_as_rolled_back();
                     return pending().await;
                 }
                 replication.report_truncation();
             }
-            Some(ForgottenTransfer::Drop(decision)) => {
+            Some(UnloggedTransfer::Drop(decision)) => {
                 tracing::error!("the log has voters that the map has dropped");
                 // The decision erases this evidence from the log, so the marker must be durable first.
                 replication.record_truncation().await;
@@ -50,7 +50,7 @@ pub(crate) async fn detect_forgotten_transfers(
     }
 }
 
-fn find_forgotten_transfer(map: &ShardMap, replica: &ShardReplica) -> Option<ForgottenTransfer> {
+fn find_unlogged_transfer(map: &ShardMap, replica: &ShardReplica) -> Option<UnloggedTransfer> {
     let (member, status) = (
         replica.get_group().get_member(),
         replica.get_group().get_status(),
@@ -62,7 +62,7 @@ fn find_forgotten_transfer(map: &ShardMap, replica: &ShardReplica) -> Option<For
     let is_only_replica = shard.list_node_ids() == [member.node_id];
     if configuration.list_voters().eq([member]) {
         return (!is_only_replica && log_version <= Some(map.version))
-            .then_some(ForgottenTransfer::Addition);
+            .then_some(UnloggedTransfer::Addition);
     }
     let map_version = match &shard.transfer {
         None => map.version,
@@ -71,7 +71,7 @@ fn find_forgotten_transfer(map: &ShardMap, replica: &ShardReplica) -> Option<For
         Some(_) => return None,
     };
     (is_only_replica && status.is_recovering && log_version < Some(map_version)).then(|| {
-        ForgottenTransfer::Drop(Decision {
+        UnloggedTransfer::Drop(Decision {
             transfer_id: RETIRED_TRANSFER_ID,
             map_version,
             voters: vec![member],

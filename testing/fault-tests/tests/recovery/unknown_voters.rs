@@ -199,13 +199,15 @@ fn old_disk_waits_for_the_successor_of_a_retired_voter() {
         });
         change.await.unwrap();
         wait_until(RECOVERY_TIMEOUT, || {
-            retired.find_replica(get_shard_key(&cluster)).is_none()
+            retired
+                .find_replica(get_global_shard_id(&cluster))
+                .is_none()
                 && cluster.get_collection(NAME).shards[0].transfer.is_none()
         })
         .await;
         write_key(&workload, old).await;
 
-        // No node has saved a stamp that would expose the rollback.
+        // No node has saved a watermark that would expose the rollback.
         (cluster.list_hosts().iter()).for_each(|host| host.machine.kill_process());
         old.machine.get_disk().restore_image(&image);
         (others.iter().chain([retired])).for_each(Host::restart_process);

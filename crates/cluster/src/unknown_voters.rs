@@ -95,7 +95,7 @@ impl MapEvidence for CurrentMap {
     }
 
     /// A shard relies on the current map. The metadata group, which would have to supply that map,
-    /// relies on the maps of peers, and its sole voter on `search_for_forgotten_members`.
+    /// relies on the maps of peers, and its sole voter on `search_for_unknown_members`.
     fn has_all_voters(&self, member: Member, configuration: &Configuration) -> bool {
         let membership = &self.membership;
         let has_read_current_map = membership.has_read_current_map.load(Ordering::SeqCst);
@@ -131,7 +131,7 @@ pub(crate) enum AwaitedPeer {
     Member(NodeId),
     SilentAddress(String),
     NewerMapAddress(String),
-    ForgottenMember(NodeId),
+    UnknownMember(NodeId),
 }
 
 impl fmt::Display for AwaitedPeer {
@@ -142,7 +142,7 @@ impl fmt::Display for AwaitedPeer {
             Self::NewerMapAddress(address) => {
                 write!(formatter, "Peer {address} has a newer shard map")
             }
-            Self::ForgottenMember(node_id) => {
+            Self::UnknownMember(node_id) => {
                 write!(formatter, "An earlier process knew peer {node_id}")
             }
         }
@@ -150,7 +150,7 @@ impl fmt::Display for AwaitedPeer {
 }
 
 impl Cluster {
-    /// Whether this node is the only metadata voter, and waits for `search_for_forgotten_members`.
+    /// Whether this node is the only metadata voter, and waits for `search_for_unknown_members`.
     pub(crate) fn is_sole_voter_waiting(&self) -> bool {
         let (membership, map) = (&self.membership, self.load_map());
         (map.metadata_group.voters.iter().map(|voter| voter.node_id)).eq([membership.node_id])
@@ -159,13 +159,13 @@ impl Cluster {
     }
 
     /// Returns once no evidence of a newer map remains, or the current map has been read.
-    pub(crate) async fn search_for_forgotten_members(self) {
+    pub(crate) async fn search_for_unknown_members(self) {
         let membership = &self.membership;
         let mut warning_time = Instant::now();
         sleep(FORMER_MEMBER_TIMEOUT).await;
         while !membership.has_read_current_map.load(Ordering::SeqCst) {
-            let objections = self.list_objections().await;
-            if objections.is_empty() {
+            let awaited_peers = self.probe_awaited_peers().await;
+            if awaited_peers.is_empty() {
                 return membership.knows_all_members.store(true, Ordering::SeqCst);
             }
             if warning_time.elapsed() >= WARNING_INTERVAL
@@ -173,7 +173,7 @@ impl Cluster {
             {
                 warning_time = Instant::now();
                 tracing::warn!(
-                    reason = objections.iter().join(". "),
+                    reason = awaited_peers.iter().join(". "),
                     "waiting to confirm that the cluster has not grown since this disk was written. \
                      Start those peers, or remove them from the cluster or from --join. If this disk \
                      was not restored from a copy, restart with --assume-current-disk instead"
@@ -183,7 +183,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) async fn list_objections(&self) -> Vec<AwaitedPeer> {
+    pub(crate) async fn probe_awaited_peers(&self) -> Vec<AwaitedPeer> {
         let (membership, map) = (&self.membership, self.load_map());
         let mut addresses = membership.options.join_addresses.clone();
         addresses.retain(|address| {
@@ -203,20 +203,20 @@ impl Cluster {
                 Some(_) => None,
             }
         });
-        let mut objections = join_all(probes).await.into_iter().flatten().collect_vec();
+        let mut awaited_peers = join_all(probes).await.into_iter().flatten().collect_vec();
         for &node_id in map.nodes.keys() {
             if !self.is_node_reachable(node_id)
                 && !is_removal_committed(&map, node_id)
                 && !self.removal_requests.has_request(node_id)
             {
-                objections.push(AwaitedPeer::Member(node_id));
+                awaited_peers.push(AwaitedPeer::Member(node_id));
             }
         }
         if let Some(node_id) = self.client.replication.get_last_recorded_peer_id()
             && node_id > map.get_last_node_id()
         {
-            objections.push(AwaitedPeer::ForgottenMember(node_id));
+            awaited_peers.push(AwaitedPeer::UnknownMember(node_id));
         }
-        objections
+        awaited_peers
     }
 }

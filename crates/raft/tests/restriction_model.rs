@@ -1,18 +1,18 @@
-//! Explores all schedules of one replica's fences, with the production `FenceState` and
+//! Explores all schedules of one replica's restrictions, with the production `RestrictionState` and
 //! `list_waived_voters`. The replica restarts, reboots and returns with any of two disk images,
 //! while its metadata commands are delayed and their responses are lost.
 //!
 //! The log is one write, which commits on the replica and on one of its two peers. No recovery may
-//! end without it. The model also has the rules of the boot record and of a rejected stamp, which
+//! end without it. The model also has the rules of the boot record and of a rejected watermark, which
 //! `liveshard-replication` implements. A transfer may remove the first peer from the voters.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use liveshard_model::{Fence, NodeId, ReplicaId};
-use liveshard_raft::{Absence, Evidence, FenceState, Member, PeerVoters, list_waived_voters};
+use liveshard_model::{NodeId, QuorumRestriction, ReplicaId};
+use liveshard_raft::{Absence, Evidence, Member, PeerVoters, RestrictionState, list_waived_voters};
 use rustc_hash::FxHashSet;
 
-const MAX_FENCE_COUNT: u64 = 2;
+const MAX_RESTRICTION_COUNT: u64 = 2;
 const PEER_IDS: [ReplicaId; 2] = [ReplicaId(1), ReplicaId(2)];
 
 /// A rule that a run omits, to show that the model needs it.
@@ -20,7 +20,7 @@ const PEER_IDS: [ReplicaId; 2] = [ReplicaId(1), ReplicaId(2)];
 enum Rule {
     CommandsHaveExpectedVersion,
     RebootedReplicaCommitsFirst,
-    RestartedProcessEnforcesFences,
+    RestartedProcessEnforcesRestrictions,
     EvidenceIsConfirmed,
     LastReplicaIdIsFromCurrentMap,
     RejectionClearsBootRecord,
@@ -32,7 +32,7 @@ enum Rule {
 enum Rollback {
     #[default]
     Undetected,
-    /// A peer has rejected the stamp, so the process waives no voter.
+    /// A peer has rejected the watermark, so the process waives no voter.
     Detected,
     /// An operator has accepted the loss for the only replicas of the node, which allows waivers
     /// again. It does not cover the write of this replica.
@@ -44,16 +44,16 @@ struct Disk {
     /// Whether the cached map has the replica.
     has_replica: bool,
     has_write: bool,
-    fences: Vec<Fence>,
+    restrictions: Vec<QuorumRestriction>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct Process {
-    fences: FenceState,
+    restrictions: RestrictionState,
     is_recovering: bool,
     rollback: Rollback,
-    /// The fence of the submitted command, and whether that command has committed.
-    command: Option<(Option<Fence>, bool)>,
+    /// The restriction of the submitted command, and whether that command has committed.
+    command: Option<(Option<QuorumRestriction>, bool)>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -63,12 +63,12 @@ struct State {
     lacks_boot_record: bool,
     disk: Disk,
     images: [Disk; 2],
-    recorded_fence: Option<Fence>,
+    recorded_restriction: Option<QuorumRestriction>,
     /// A command whose sender has stopped waiting, and which can still commit.
-    delayed_command: Option<Option<Fence>>,
+    delayed_command: Option<Option<QuorumRestriction>>,
     /// The peer that has the committed write.
     write_peer_id: Option<ReplicaId>,
-    fence_count: u64,
+    restriction_count: u64,
 }
 
 #[derive(Default)]
@@ -77,7 +77,7 @@ struct Search {
     visited_states: FxHashSet<State>,
     pending_states: VecDeque<State>,
     has_lost_write: bool,
-    /// The recipient counts of the fences by which a rebooted replica has omitted a report.
+    /// The recipient counts of the restrictions by which a rebooted replica has omitted a report.
     used_recipient_counts: BTreeSet<usize>,
     /// Whether a replica that no earlier process has started has omitted a report.
     has_waived_on_first_start: bool,
@@ -129,7 +129,7 @@ impl Search {
         let mut next = state.clone();
         update(&mut next);
         next.lacks_boot_record &=
-            next.process.is_recovering || next.process.fences.may_lack_fence();
+            next.process.is_recovering || next.process.restrictions.may_lack_restriction();
         if !next.process.is_recovering {
             next.process.rollback = Rollback::Undetected;
         }
@@ -140,9 +140,10 @@ impl Search {
     }
 
     fn explore_faults(&mut self, state: &State) {
-        let fences = state.process.fences.get_stored_fences();
+        let restrictions = state.process.restrictions.get_stored_restrictions();
         self.add_successor(state, |next| {
-            (next.disk.fences, next.disk.has_replica) = (fences.to_vec(), state.is_replica_created);
+            (next.disk.restrictions, next.disk.has_replica) =
+                (restrictions.to_vec(), state.is_replica_created);
         });
         for lacks_boot_record in [state.lacks_boot_record, true] {
             self.restart_process(state, &state.disk, lacks_boot_record, Rollback::Undetected);
@@ -176,16 +177,16 @@ impl Search {
         lacks_boot_record: bool,
         rollback: Rollback,
     ) {
-        let mut fences = disk.fences.clone();
-        if !lacks_boot_record && self.omits_rule(Rule::RestartedProcessEnforcesFences) {
-            fences.clear();
+        let mut restrictions = disk.restrictions.clone();
+        if !lacks_boot_record && self.omits_rule(Rule::RestartedProcessEnforcesRestrictions) {
+            restrictions.clear();
         }
-        let may_lack_fence =
+        let may_lack_restriction =
             lacks_boot_record && !self.omits_rule(Rule::RebootedReplicaCommitsFirst);
         self.add_successor(state, |next| {
             (next.disk, next.lacks_boot_record) = (disk.clone(), lacks_boot_record);
             next.process = Process {
-                fences: FenceState::new(fences, may_lack_fence),
+                restrictions: RestrictionState::new(restrictions, may_lack_restriction),
                 is_recovering: true,
                 rollback,
                 command: None,
@@ -195,27 +196,29 @@ impl Search {
 
     fn explore_active_replica(&mut self, state: &State, peer_ids: BTreeSet<ReplicaId>) {
         let Process {
-            fences, command, ..
+            restrictions,
+            command,
+            ..
         } = &state.process;
         if !state.disk.has_replica {
             return;
         }
         if state.write_peer_id.is_none()
             && peer_ids.len() == 1
-            && (fences.compute_recipients()).is_none_or(|ids| peer_ids.is_subset(&ids))
+            && (restrictions.compute_recipients()).is_none_or(|ids| peer_ids.is_subset(&ids))
         {
             self.add_successor(state, |next| {
                 (next.disk.has_write, next.write_peer_id) = (true, peer_ids.first().copied());
             });
         }
         if command.is_none()
-            && state.fence_count < MAX_FENCE_COUNT
-            && fences.accepts_candidate(&peer_ids)
+            && state.restriction_count < MAX_RESTRICTION_COUNT
+            && restrictions.accepts_candidate(&peer_ids)
         {
             self.add_successor(state, |next| {
-                next.fence_count += 1;
-                next.process.fences.add_candidate(Fence {
-                    id: next.fence_count,
+                next.restriction_count += 1;
+                next.process.restrictions.add_candidate(QuorumRestriction {
+                    id: next.restriction_count,
                     recipient_ids: peer_ids,
                 });
             });
@@ -228,39 +231,45 @@ impl Search {
             live_ids: live_ids.clone(),
             down_ids: &BTreeSet::from(PEER_IDS) - live_ids,
         });
-        let is_durable = state.disk.fences == process.fences.get_stored_fences();
-        let plan =
-            (process.fences).plan_fence(state.recorded_fence.as_ref(), is_durable, peers.as_ref());
+        let is_durable = state.disk.restrictions == process.restrictions.get_stored_restrictions();
+        let plan = (process.restrictions).plan_restriction(
+            state.recorded_restriction.as_ref(),
+            is_durable,
+            peers.as_ref(),
+        );
         // Another replica of the node may need the command, so `needs_commit` is no condition.
         self.add_successor(state, |next| {
-            next.process.command.get_or_insert((plan.fence, false));
+            next.process
+                .command
+                .get_or_insert((plan.restriction, false));
         });
     }
 
     fn explore_commands(&mut self, state: &State) {
         let has_expected_version = !self.omits_rule(Rule::CommandsHaveExpectedVersion);
-        if let Some(fence) = state.delayed_command.clone() {
+        if let Some(restriction) = state.delayed_command.clone() {
             self.add_successor(state, |next| {
-                (next.recorded_fence, next.delayed_command) = (fence, None);
+                (next.recorded_restriction, next.delayed_command) = (restriction, None);
                 (next.process.command).take_if(|(_, is_committed)| !*is_committed);
             });
         }
         match state.process.command.clone() {
-            Some((fence, false)) => {
+            Some((restriction, false)) => {
                 self.add_successor(state, |next| {
-                    (next.process.command, next.delayed_command) = (None, Some(fence.clone()));
+                    (next.process.command, next.delayed_command) =
+                        (None, Some(restriction.clone()));
                 });
                 self.add_successor(state, |next| {
-                    next.recorded_fence = fence.clone();
-                    next.process.command = Some((fence, true));
+                    next.recorded_restriction = restriction.clone();
+                    next.process.command = Some((restriction, true));
                     next.delayed_command.take_if(|_| has_expected_version);
                 });
             }
-            Some((fence, true)) => {
+            Some((restriction, true)) => {
                 self.add_successor(state, |next| next.process.command = None);
                 self.add_successor(state, |next| {
                     next.process.command = None;
-                    next.process.fences.confirm_fence(fence);
+                    next.process.restrictions.confirm_restriction(restriction);
                 });
             }
             None => {}
@@ -275,9 +284,9 @@ impl Search {
         mut reported_ids: BTreeSet<ReplicaId>,
         removed_id: Option<ReplicaId>,
     ) {
-        let fence = match self.omits_rule(Rule::EvidenceIsConfirmed) {
-            true => state.disk.fences.first(),
-            false => state.process.fences.get_confirmed_fence(),
+        let restriction = match self.omits_rule(Rule::EvidenceIsConfirmed) {
+            true => state.disk.restrictions.first(),
+            false => state.process.restrictions.get_confirmed_restriction(),
         };
         let has_write = state.disk.has_write
             || (state.write_peer_id).is_some_and(|id| {
@@ -301,7 +310,7 @@ impl Search {
             is_disk_current: !state.lacks_boot_record,
             has_all_voters: true,
             voter_count: PEER_IDS.len() + 1,
-            recipient_ids: fence.map(|fence| fence.recipient_ids.clone()),
+            recipient_ids: restriction.map(|restriction| restriction.recipient_ids.clone()),
             absences: absences.collect(),
             reported_ids,
         };
@@ -313,11 +322,12 @@ impl Search {
             self.has_waived_after_acceptance |= has_waiver && rollback == Rollback::Accepted;
             self.has_relied_on_removed_recipient |= has_waiver
                 && state.lacks_boot_record
-                && (fence.zip(removed_id))
-                    .is_some_and(|(fence, id)| fence.recipient_ids.contains(&id));
+                && (restriction.zip(removed_id))
+                    .is_some_and(|(restriction, id)| restriction.recipient_ids.contains(&id));
             self.has_lost_write |= state.write_peer_id.is_some() && !has_write;
             if state.lacks_boot_record && has_waiver {
-                (self.used_recipient_counts).extend(fence.map(|fence| fence.recipient_ids.len()));
+                (self.used_recipient_counts)
+                    .extend(restriction.map(|restriction| restriction.recipient_ids.len()));
             }
             self.add_successor(state, |next| {
                 (next.process.is_recovering, next.disk.has_write) = (false, has_write);
@@ -327,7 +337,7 @@ impl Search {
 }
 
 #[test]
-fn no_schedule_loses_a_write_and_both_kinds_of_fence_end_a_wait() {
+fn no_schedule_loses_a_write_and_both_kinds_of_restriction_end_a_wait() {
     let search = Search::explore_states(None);
     println!("{} states", search.visited_states.len());
     assert!(!search.has_lost_write);
@@ -341,7 +351,7 @@ fn omitting_any_rule_loses_a_write() {
     for rule in [
         Rule::CommandsHaveExpectedVersion,
         Rule::RebootedReplicaCommitsFirst,
-        Rule::RestartedProcessEnforcesFences,
+        Rule::RestartedProcessEnforcesRestrictions,
         Rule::EvidenceIsConfirmed,
         Rule::LastReplicaIdIsFromCurrentMap,
         Rule::RejectionClearsBootRecord,

@@ -1,8 +1,8 @@
 //! Detects a node that returns with an old disk (G8).
 //!
-//! A node stamps its messages with its durable WAL sequence, and every peer remembers the highest.
+//! Each message has a watermark, the durable WAL sequence of its sender. Every peer stores the highest.
 //! A process that starts below that sequence has lost durable writes. Its peers drop its messages
-//! and tell it so. A node whose disk is current is never found behind.
+//! and reject its watermark. The watermark of a current disk is never rejected.
 //!
 //! If that peer was unreachable, a group may need the node for its quorum by the time it is told.
 //! The node then continues, and waives no voter until all its replicas have caught up. A node
@@ -41,14 +41,14 @@ const FILE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSSTAMP",
     version: 1,
 };
-/// A peer that restarts forgets the stamps of at most this period.
+/// A peer that restarts forgets the watermarks of at most this period.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a replica with other evidence of a current disk also waits for the verdicts of all live
+/// How long a replica with other evidence of a current disk also waits for the responses of all live
 /// peers. A peer that is still reading its WAL sends none.
-const VERDICT_TIMEOUT: Duration = Duration::from_millis(1500);
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Stamp {
+pub(crate) struct WalWatermark {
     /// Increases with each start of the node.
     pub process_id: u64,
     start_sequence: WalSequence,
@@ -59,16 +59,16 @@ pub(crate) struct Stamp {
 /// The progress of a process that continues although it knows that its disk was old.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Rollback {
-    /// Peers keep the stamps of earlier processes, so that the next process is found behind.
+    /// Peers keep the watermarks of earlier processes, so that they reject the next process.
     CatchingUp,
-    /// Every replica has all that it forgot, so the stamps of earlier processes are obsolete.
+    /// Every replica has recovered its rolled-back entries, so earlier watermarks are obsolete.
     Repaired,
 }
 
-/// Carries a stamp to peers that share no group with the sender.
+/// Carries a watermark to peers that share no group with the sender.
 #[derive(Serialize, Deserialize)]
 struct Announcement {
-    stamp: Stamp,
+    watermark: WalWatermark,
     /// Always empty. Release 0.3.0 decodes the field.
     unused_node_ids: BTreeSet<NodeId>,
 }
@@ -79,20 +79,20 @@ impl Message for Announcement {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Verdict {
+pub(crate) struct WatermarkResponse {
     process_id: u64,
     is_behind: bool,
     /// Always empty. Release 0.3.0 decodes these fields.
     unused_fields: (Option<u64>, BTreeSet<NodeId>, BTreeSet<ReplicaId>),
 }
 
-impl Message for Verdict {
+impl Message for WatermarkResponse {
     const NAME: &'static str = "replication.stamp_verdict";
     const CLASS: TrafficClass = TrafficClass::Control;
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct StampFile {
+struct WatermarkFile {
     /// Names the boot record.
     first_process_id: Option<u64>,
     process_id: u64,
@@ -117,17 +117,17 @@ struct Delivery {
 
 #[derive(Default)]
 struct Verification {
-    /// The peers that have accepted this process's stamp.
+    /// The peers that have accepted this process's watermark.
     confirming_peers: BTreeSet<NodeId>,
     /// The latest announcement to each peer.
     deliveries: BTreeMap<NodeId, Delivery>,
-    /// Whether a replica may have relied on the stamps instead of a voter's report.
+    /// Whether a replica may have relied on the watermarks instead of a voter's report.
     has_waived_node: bool,
-    /// Whether a peer has rejected the stamp, and this process has not begun to catch up.
+    /// Whether a peer has rejected the watermark, and this process has not begun to catch up.
     is_rejected: bool,
 }
 
-pub(crate) struct Stamps {
+pub(crate) struct WatermarkTracker {
     transport: Transport,
     wal: Wal,
     options: ReplicationOptions,
@@ -138,19 +138,19 @@ pub(crate) struct Stamps {
     start_sequence: WalSequence,
     /// The durable WAL sequence that the boot record has.
     pub recorded_sequence: AtomicU64,
-    file: Mutex<StampFile>,
+    file: Mutex<WatermarkFile>,
     /// Starts the next save of `file` before `SAVE_INTERVAL` has passed.
     save_request: Notify,
     verification: Mutex<Verification>,
     /// Locked after `verification`.
     rollback: Mutex<Option<Rollback>>,
     pub truncation: watch::Sender<Truncation>,
-    pub found_behind: CancellationToken,
+    pub rollback_detection: CancellationToken,
     /// Cancelled if a node with an only replica is rejected after a waiver.
     pub late_rejection: CancellationToken,
 }
 
-impl Stamps {
+impl WatermarkTracker {
     pub async fn start(
         runtime: &Runtime,
         transport: &Transport,
@@ -161,7 +161,7 @@ impl Stamps {
         let file = FILE_FORMAT
             .read_optional_file(runtime, Path::new(FILE_NAME))
             .await;
-        let mut file: StampFile = file.unwrap_or_default();
+        let mut file: WatermarkFile = file.unwrap_or_default();
         let process_id = generate_process_id(runtime, file.process_id);
         let ids = StartIds {
             first_process_id: *file.first_process_id.get_or_insert(process_id),
@@ -174,7 +174,7 @@ impl Stamps {
         let boot_record = BootRecord::open(runtime, wal, ids).inspect_err(|error| {
             tracing::warn!(%error, "cannot write the boot record in /dev/shm, so the next restart counts as a reboot")
         });
-        let stamps = Arc::new(Self {
+        let watermarks = Arc::new(Self {
             transport: transport.clone(),
             wal: wal.clone(),
             options: options.clone(),
@@ -188,31 +188,31 @@ impl Stamps {
             verification: Mutex::default(),
             rollback: Mutex::default(),
             truncation: watch::Sender::new(truncation),
-            found_behind: CancellationToken::new(),
+            rollback_detection: CancellationToken::new(),
             late_rejection: CancellationToken::new(),
         });
         if truncation.is_pending() && is_rejection_recorded(runtime).await {
-            stamps.verification.lock().is_rejected = true;
-            stamps
+            watermarks.verification.lock().is_rejected = true;
+            watermarks
                 .boot_record
                 .iter()
                 .for_each(BootRecord::clear_intact_replicas);
         }
         if file.is_behind {
-            stamps.found_behind.cancel();
+            watermarks.rollback_detection.cancel();
         }
-        let receiver = stamps.clone();
+        let receiver = watermarks.clone();
         transport.register_message_handler(move |from, message| {
             receiver.handle_announcement(from, message)
         });
         runtime
-            .spawn_task(stamps.clone().save_changes(runtime.clone(), file))
+            .spawn_task(watermarks.clone().save_changes(runtime.clone(), file))
             .detach();
-        Ok(stamps)
+        Ok(watermarks)
     }
 
-    pub fn get_own_stamp(&self) -> Stamp {
-        Stamp {
+    pub fn get_own_watermark(&self) -> WalWatermark {
+        WalWatermark {
             process_id: self.process_id,
             start_sequence: self.start_sequence,
             durable_sequence: self.wal.get_durable_sequence(),
@@ -241,45 +241,52 @@ impl Stamps {
         }
     }
 
-    /// Records `stamp`, and returns whether the message that carried it may be handled.
-    pub fn accept_stamp(&self, from: NodeId, stamp: Stamp) -> bool {
+    /// Records `watermark`, and returns whether the message that carried it may be handled.
+    pub fn accept_watermark(&self, from: NodeId, watermark: WalWatermark) -> bool {
         let mut file = self.file.lock();
         let record = file.peers.entry(from).or_default();
-        if stamp.rollback == Some(Rollback::Repaired) && record.process_id != stamp.process_id {
+        if watermark.rollback == Some(Rollback::Repaired)
+            && record.process_id != watermark.process_id
+        {
             *record = PeerRecord::default();
             // After a restart, the obsolete record would reject a current disk.
             self.save_request.notify_one();
         }
-        if record.process_id == stamp.process_id || record.durable_sequence <= stamp.start_sequence
+        if record.process_id == watermark.process_id
+            || record.durable_sequence <= watermark.start_sequence
         {
-            record.process_id = stamp.process_id;
-            record.durable_sequence = record.durable_sequence.max(stamp.durable_sequence);
+            record.process_id = watermark.process_id;
+            record.durable_sequence = record.durable_sequence.max(watermark.durable_sequence);
             return !file.is_behind;
         }
-        if stamp.rollback.is_some() {
+        if watermark.rollback.is_some() {
             return !file.is_behind;
         }
         drop(file);
-        // For a delayed message of an earlier process, the current process ignores this verdict.
-        let verdict = Verdict {
-            process_id: stamp.process_id,
+        // For a delayed message of an earlier process, the current process ignores this response.
+        let response = WatermarkResponse {
+            process_id: watermark.process_id,
             is_behind: true,
-            ..Verdict::default()
+            ..WatermarkResponse::default()
         };
-        self.transport.send_message(from, &verdict);
+        self.transport.send_message(from, &response);
         false
     }
 
-    /// Sends the own stamp to each peer that has not accepted one yet. If `is_audit`, also sends it
+    /// Sends the own watermark to each peer that has not accepted one yet. If `is_audit`, also sends it
     /// to each peer that may have news or lack some.
-    pub fn announce_stamp(&self, is_audit: bool, has_recovering_replica: impl FnOnce() -> bool) {
-        let stamp = self.get_own_stamp();
-        let needs_verdicts = is_audit && has_recovering_replica();
+    pub fn announce_watermark(
+        &self,
+        is_audit: bool,
+        has_recovering_replica: impl FnOnce() -> bool,
+    ) {
+        let watermark = self.get_own_watermark();
+        let needs_responses = is_audit && has_recovering_replica();
         let mut recipients = self.transport.list_peers();
         let mut verification = self.verification.lock();
         recipients.retain(|&node_id| {
             let delivery = Delivery {
-                durable_sequence: stamp.durable_sequence,
+                durable_sequence: watermark.durable_sequence,
                 connection_generation: self
                     .transport
                     .get_peer_status(node_id)
@@ -291,7 +298,7 @@ impl Stamps {
                     && last.durable_sequence == delivery.durable_sequence
                     && last.connection_generation == delivery.connection_generation
             });
-            let is_due = needs_verdicts
+            let is_due = needs_responses
                 || (is_audit && !is_informed)
                 || !verification.confirming_peers.contains(&node_id);
             if is_due {
@@ -301,7 +308,7 @@ impl Stamps {
         });
         drop(verification);
         let announcement = Announcement {
-            stamp,
+            watermark,
             unused_node_ids: BTreeSet::new(),
         };
         for node_id in recipients {
@@ -309,7 +316,7 @@ impl Stamps {
         }
     }
 
-    /// Equals the id in the own stamp, unless `exceed_process_id` has raised it.
+    /// Equals the id in the own watermark, unless `exceed_process_id` has raised it.
     pub fn get_request_process_id(&self) -> u64 {
         self.file.lock().process_id
     }
@@ -321,29 +328,29 @@ impl Stamps {
         }
     }
 
-    pub fn mark_as_behind(&self) {
+    pub fn mark_as_rolled_back(&self) {
         self.file.lock().is_behind = true;
-        self.found_behind.cancel();
+        self.rollback_detection.cancel();
     }
 
     fn handle_announcement(&self, from: NodeId, announcement: Announcement) {
-        if !self.accept_stamp(from, announcement.stamp) {
+        if !self.accept_watermark(from, announcement.watermark) {
             return;
         }
-        let verdict = Verdict {
-            process_id: announcement.stamp.process_id,
+        let response = WatermarkResponse {
+            process_id: announcement.watermark.process_id,
             is_behind: false,
-            ..Verdict::default()
+            ..WatermarkResponse::default()
         };
-        self.transport.send_message(from, &verdict);
+        self.transport.send_message(from, &response);
     }
 
-    pub fn handle_verdict(&self, from: NodeId, verdict: Verdict) {
-        if verdict.process_id != self.process_id || self.found_behind.is_cancelled() {
+    pub fn handle_response(&self, from: NodeId, response: WatermarkResponse) {
+        if response.process_id != self.process_id || self.rollback_detection.is_cancelled() {
             return;
         }
         let mut verification = self.verification.lock();
-        if !verdict.is_behind {
+        if !response.is_behind {
             verification.confirming_peers.insert(from);
             (verification.deliveries.entry(from)).and_modify(|last| last.is_accepted = true);
         } else if self.rollback.lock().is_none()
@@ -356,7 +363,7 @@ impl Stamps {
         }
     }
 
-    /// Decides between a rejoin and a catch-up, if a peer has rejected the stamp. The caller repeats
+    /// Decides between a rejoin and a catch-up, if a peer has rejected the watermark. The caller repeats
     /// it while this node waits for the operator, so a newer map without an only replica still makes
     /// it rejoin. `has_required_voter` returns whether a rejoin would cost a group its quorum.
     pub fn handle_rejection(
@@ -366,7 +373,7 @@ impl Stamps {
         has_newest_map: impl FnOnce() -> bool,
     ) {
         if !self.verification.lock().is_rejected
-            || self.found_behind.is_cancelled()
+            || self.rollback_detection.is_cancelled()
             || self.late_rejection.is_cancelled()
         {
             return;
@@ -382,7 +389,7 @@ impl Stamps {
             || (has_newest_map && !has_required_voter && !has_only_replica)
         {
             drop(verification);
-            return self.mark_as_behind();
+            return self.mark_as_rolled_back();
         }
         if !has_newest_map {
             return;
@@ -401,22 +408,22 @@ impl Stamps {
         }
     }
 
-    /// Returns whether enough peers have accepted the stamp for a replica to continue without the
-    /// voter on `node_id`. If so, a later rejection of the stamp makes this node rejoin, unless
-    /// `is_fenced`: that evidence also holds for an old disk.
+    /// Returns whether enough peers have accepted the watermark for a replica to continue without the
+    /// voter on `node_id`. If so, a later rejection of the watermark makes this node rejoin, unless
+    /// `is_restricted`: that evidence also holds for an old disk.
     pub fn request_waiver(
         &self,
         node_id: NodeId,
-        is_fenced: bool,
+        is_restricted: bool,
         is_removed: impl Fn(NodeId) -> bool,
     ) -> bool {
         let is_sole_voter = node_id == self.transport.get_node_id();
         let is_down = |&peer_id: &NodeId| self.transport.get_peer_status(peer_id).is_down;
-        let is_accepted = self.has_enough_verdicts(is_sole_voter, is_removed)
-            && (self.list_silent_peers().iter().all(is_down)
-                || (!is_sole_voter && self.start_time.elapsed() >= VERDICT_TIMEOUT));
+        let is_accepted = self.has_enough_confirmations(is_sole_voter, is_removed)
+            && (self.list_unconfirmed_peers().iter().all(is_down)
+                || (!is_sole_voter && self.start_time.elapsed() >= RESPONSE_TIMEOUT));
         let mut verification = self.verification.lock();
-        if !is_accepted || verification.is_rejected || self.found_behind.is_cancelled() {
+        if !is_accepted || verification.is_rejected || self.rollback_detection.is_cancelled() {
             return false;
         }
         // This waiver relies on the operator's acceptance, which a rejection does not disprove.
@@ -424,31 +431,32 @@ impl Stamps {
             return true;
         }
         let is_waived = !self.is_catching_up();
-        verification.has_waived_node |= is_waived && !is_fenced;
+        verification.has_waived_node |= is_waived && !is_restricted;
         is_waived
     }
 
-    /// Whether half of the peers have accepted the stamp, or half of the nodes for a sole voter. To an
+    /// Whether half of the peers have accepted the watermark, or half of the nodes for a sole voter. To an
     /// isolated node all peers are down, so only those that are also removed do not count.
-    pub fn has_enough_verdicts(
+    pub fn has_enough_confirmations(
         &self,
         is_sole_voter: bool,
         is_removed: impl Fn(NodeId) -> bool,
     ) -> bool {
-        let (confirming_ids, mut silent_ids): (Vec<_>, Vec<_>) =
-            (self.transport.list_peers().into_iter()).partition(|&id| self.has_verdict(id));
-        silent_ids.retain(|&id| !(self.transport.get_peer_status(id).is_down && is_removed(id)));
-        silent_ids.len() <= confirming_ids.len() + usize::from(is_sole_voter)
+        let (confirming_ids, mut unconfirmed_ids): (Vec<_>, Vec<_>) =
+            (self.transport.list_peers().into_iter()).partition(|&id| self.is_confirmed_by(id));
+        unconfirmed_ids
+            .retain(|&id| !(self.transport.get_peer_status(id).is_down && is_removed(id)));
+        unconfirmed_ids.len() <= confirming_ids.len() + usize::from(is_sole_voter)
     }
 
-    pub fn list_silent_peers(&self) -> Vec<NodeId> {
+    pub fn list_unconfirmed_peers(&self) -> Vec<NodeId> {
         let mut peer_ids = self.transport.list_peers();
-        peer_ids.retain(|&id| !self.has_verdict(id));
+        peer_ids.retain(|&id| !self.is_confirmed_by(id));
         peer_ids
     }
 
-    /// Whether `node_id` has accepted the stamp of this process.
-    pub fn has_verdict(&self, node_id: NodeId) -> bool {
+    /// Whether `node_id` has accepted the watermark of this process.
+    pub fn is_confirmed_by(&self, node_id: NodeId) -> bool {
         self.verification.lock().confirming_peers.contains(&node_id)
     }
 
@@ -458,11 +466,11 @@ impl Stamps {
                 .is_some_and(|record| record.is_replica_intact(replica_id))
     }
 
-    async fn save_changes(self: Arc<Self>, runtime: Runtime, mut saved_file: StampFile) {
+    async fn save_changes(self: Arc<Self>, runtime: Runtime, mut saved_file: WatermarkFile) {
         while !saved_file.is_behind {
             let delay = timeout(SAVE_INTERVAL, self.save_request.notified());
-            self.found_behind.run_until_cancelled(delay).await;
-            runtime.pass_failpoint("replication.save_stamps").await;
+            self.rollback_detection.run_until_cancelled(delay).await;
+            runtime.pass_failpoint("replication.save_watermarks").await;
             let file = self.file.lock().clone();
             if file == saved_file || save_file(&runtime, &file).await {
                 saved_file = file;
@@ -475,7 +483,7 @@ impl Stamps {
 
 /// Returns the ids of the first and the last process that have used this data directory.
 pub(crate) async fn read_process_ids(runtime: &Runtime) -> Option<(u64, u64)> {
-    let file: StampFile = FILE_FORMAT
+    let file: WatermarkFile = FILE_FORMAT
         .read_file(runtime, Path::new(FILE_NAME))
         .await
         .ok()??;
@@ -492,7 +500,7 @@ fn generate_process_id(runtime: &Runtime, previous_id: u64) -> u64 {
 }
 
 /// Returns whether `file` is durable. A failure, such as a full disk, only weakens the detection.
-async fn save_file(runtime: &Runtime, file: &StampFile) -> bool {
+async fn save_file(runtime: &Runtime, file: &WatermarkFile) -> bool {
     let result = FILE_FORMAT
         .write_file(runtime, Path::new(FILE_NAME), file)
         .await;

@@ -1,4 +1,4 @@
-//! Reboots beside a dead node in a cluster whose metadata group records fences (G8).
+//! Reboots beside a dead node in a cluster whose metadata group records restrictions (G8).
 
 use std::time::Duration;
 
@@ -84,7 +84,7 @@ fn both_survivors_lose_power_repeatedly_during_a_rebuild() {
 }
 
 #[test]
-fn fenced_voter_counts_again_once_it_returns() {
+fn excluded_voter_counts_again_once_it_returns() {
     run_seeds(async |simulation| {
         let (_, workload, [first, second, survivor]) = start_cluster(&simulation).await;
         sleep(GUARANTEE_TIMEOUT).await;
@@ -111,7 +111,7 @@ fn simultaneous_power_losses_leave_no_evidence() {
     });
 }
 
-/// Restarts the running hosts without the stamps that would expose the rollback.
+/// Restarts the running hosts without the watermarks that would expose the rollback.
 fn restore_undetected(cluster: &TestCluster, old: &Host, image: &DiskImage) {
     let hosts = cluster.list_running_hosts();
     hosts.iter().for_each(|host| host.machine.kill_process());
@@ -121,18 +121,18 @@ fn restore_undetected(cluster: &TestCluster, old: &Host, image: &DiskImage) {
 }
 
 #[test]
-fn image_with_a_released_fence_is_no_evidence() {
+fn image_with_a_released_restriction_is_no_evidence() {
     for is_orderly in [false, true] {
         run_seeds(async |simulation| {
-            let (cluster, workload, [witness, old, lagging]) = start_cluster(&simulation).await;
-            let hold_stamps = |host: Host| {
+            let (cluster, workload, [observer, old, lagging]) = start_cluster(&simulation).await;
+            let hold_watermarks = |host: Host| {
                 host.machine
                     .get_failpoints()
-                    .hold_failpoint("replication.save_stamps")
+                    .hold_failpoint("replication.save_watermarks")
             };
-            let _saves = Vec::from_iter(cluster.list_hosts().into_iter().map(hold_stamps));
+            let _saves = Vec::from_iter(cluster.list_hosts().into_iter().map(hold_watermarks));
             sleep(GUARANTEE_TIMEOUT).await;
-            witness.machine.kill_process();
+            observer.machine.kill_process();
             sleep(REBOOT_TIMEOUT).await;
             if is_orderly {
                 old.shut_down_node().await.unwrap();
@@ -140,15 +140,15 @@ fn image_with_a_released_fence_is_no_evidence() {
             let image = old.machine.get_disk().save_image();
             lagging.machine.kill_process();
             old.restart_process();
-            witness.restart_process();
+            observer.restart_process();
             sleep(GUARANTEE_TIMEOUT).await;
             write_key(&workload, &old).await;
 
-            witness.machine.kill_process();
+            observer.machine.kill_process();
             lagging.restart_process();
             restore_undetected(&cluster, &old, &image);
             assert_remains_unavailable(&workload, [&old, &lagging]).await;
-            witness.restart_process();
+            observer.restart_process();
             workload.finish_and_check().await;
         });
     }
@@ -187,9 +187,9 @@ fn voter_loses_power_at_the_end_of_a_move_beside_a_dead_one() {
     }
 }
 
-/// Only `informed` knows a later log position than that of the image, which has the recorded fence.
+/// Only `informed` knows a later log position than that of the image, which has the recorded restriction.
 #[test]
-fn late_rejection_keeps_a_required_replica_that_relied_on_its_fence() {
+fn late_rejection_keeps_a_required_replica_that_relied_on_its_restriction() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start_with_options(&simulation, 9, |options| {
             options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
@@ -209,10 +209,9 @@ fn late_rejection_keeps_a_required_replica_that_relied_on_its_fence() {
         sleep(REBOOT_TIMEOUT).await;
         let mut others = cluster.list_running_hosts();
         others.retain(|host| host.index != informed.index);
-        let _saves =
-            Vec::from_iter((others.iter()).map(|host| {
-                (host.machine.get_failpoints()).hold_failpoint("replication.save_stamps")
-            }));
+        let _saves = Vec::from_iter((others.iter()).map(|host| {
+            (host.machine.get_failpoints()).hold_failpoint("replication.save_watermarks")
+        }));
         let image = old.machine.get_disk().save_image();
         write_key(&workload, old).await;
         sleep(GUARANTEE_TIMEOUT).await;
@@ -233,11 +232,11 @@ fn late_rejection_keeps_a_required_replica_that_relied_on_its_fence() {
 }
 
 /// Beside a dead voter, a move removes the leader, whose last entry no other replica has. Both
-/// remaining voters then restart with fences that name it. Returns one of them, and the dead host.
+/// remaining voters then restart with restrictions that name it. Returns one of them, and the dead host.
 async fn restart_behind_former_leader(simulation: &Simulation) -> (Workload, Host, Host) {
     let (cluster, workload, [mut dead, mut leader, mut follower]) =
         start_hosts(simulation, 9).await;
-    let (key, map) = (get_shard_key(&cluster), cluster.load_latest_map());
+    let (key, map) = (get_global_shard_id(&cluster), cluster.load_latest_map());
     // The metadata group must not wait for the dead host, so at most two of its five voters fail.
     let is_voter = |host: &Host| map.metadata_group.find_member(host.get_node_id()).is_some();
     let mut non_voters = (list_free_hosts(&cluster).into_iter()).filter(|host| !is_voter(host));
@@ -297,7 +296,7 @@ async fn restart_behind_former_leader(simulation: &Simulation) -> (Workload, Hos
 }
 
 #[test]
-fn return_or_removal_of_the_fenced_voter_ends_the_wait_for_a_former_leader() {
+fn return_or_removal_of_the_excluded_voter_ends_the_wait_for_a_former_leader() {
     for is_removed in [false, true] {
         run_seeds(async |simulation| {
             let (workload, voter, dead) = restart_behind_former_leader(&simulation).await;

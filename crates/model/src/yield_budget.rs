@@ -11,11 +11,11 @@ use std::{
 const STEP_COST: usize = 1 << 18;
 
 #[derive(Default)]
-pub struct Pacer {
+pub struct YieldBudget {
     step_cost: usize,
 }
 
-impl Pacer {
+impl YieldBudget {
     /// Precedes work of about `cost`, and yields if the current step is full.
     pub fn add_cost(&mut self, cost: usize) -> impl Future<Output = ()> + Send + use<> {
         let mut must_yield = self.step_cost >= STEP_COST;
@@ -34,7 +34,7 @@ impl Pacer {
     }
 }
 
-/// Runs `computation`, which must wait only for a [`Pacer`], until it ends or `check_step` fails.
+/// Runs `computation`, which must wait only for a [`YieldBudget`], until it ends or `check_step` fails.
 pub(crate) fn run_steps<T, E>(
     computation: impl Future<Output = T>,
     check_step: impl Fn() -> Result<(), E>,

@@ -87,10 +87,9 @@ fn images_from_the_stops_of_metadata_voters_are_not_accepted_twice() {
     run_seeds(async |simulation| {
         let (cluster, voters) = start_cluster(&simulation).await;
         let (old, dead, lagging) = (&voters[..2], &voters[2], &voters[3..]);
-        let _saves =
-            Vec::from_iter((cluster.list_hosts().iter()).map(|host| {
-                (host.machine.get_failpoints()).hold_failpoint("replication.save_stamps")
-            }));
+        let _saves = Vec::from_iter((cluster.list_hosts().iter()).map(|host| {
+            (host.machine.get_failpoints()).hold_failpoint("replication.save_watermarks")
+        }));
         join_all(old.iter().map(power_off_in_order)).await;
         let images = Vec::from_iter(old.iter().map(|host| host.machine.get_disk().save_image()));
         old.iter().for_each(Host::restart_process);
@@ -133,7 +132,7 @@ fn one_of_three_metadata_voters_reboots_in_order_while_another_dies() {
 
 /// A node that does not know of its removal is no evidence of an orderly stop.
 #[test]
-fn removed_witness_confirms_no_image_of_a_voter_that_has_taken_part_since() {
+fn removed_observer_confirms_no_image_of_a_voter_that_has_taken_part_since() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start_with_options(&simulation, 4, |options| {
             options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
@@ -141,39 +140,40 @@ fn removed_witness_confirms_no_image_of_a_voter_that_has_taken_part_since() {
         .await;
         cluster.wait_for_convergence().await;
         let voters = &cluster.load_latest_map().metadata_group.voters;
-        let [old, dying, isolated] =
+        let [old, failing, isolated] =
             std::array::from_fn(|index| cluster.find_host(voters[index].node_id).unwrap());
         let is_voter = |host: &Host| {
             voters
                 .iter()
                 .any(|voter| voter.node_id == host.get_node_id())
         };
-        let witness = cluster
+        let observer = cluster
             .list_hosts()
             .into_iter()
             .find(|host| !is_voter(host))
             .unwrap();
-        let witness_id = witness.get_node_id();
+        let observer_id = observer.get_node_id();
         // The boot record lets the second process continue without `isolated`.
         old.shut_down_node().await.unwrap();
         old.machine.kill_process();
         let image = old.machine.get_disk().save_image();
         let network = simulation.get_network();
-        network.isolate_nodes([&witness.machine]);
+        network.isolate_nodes([&observer.machine]);
         sleep(2 * GUARANTEE_TIMEOUT).await;
-        let removal = dying.run_request(async move |node| node.remove_node(witness_id, true).await);
+        let removal =
+            failing.run_request(async move |node| node.remove_node(observer_id, true).await);
         removal.await.unwrap();
         sleep(GUARANTEE_TIMEOUT).await;
         network.isolate_nodes([&isolated.machine]);
         old.restart_process();
         sleep(5 * GUARANTEE_TIMEOUT).await;
-        let creation = dying.run_request(async |node| {
+        let creation = failing.run_request(async |node| {
             node.create_collection(NAME, create_collection_request(1, 1))
                 .await
         });
         let is_acknowledged = creation.await.is_ok();
 
-        dying.machine.kill_process();
+        failing.machine.kill_process();
         old.machine.cut_power();
         old.machine.get_disk().restore_image(&image);
         network.heal_partitions();
@@ -182,18 +182,18 @@ fn removed_witness_confirms_no_image_of_a_voter_that_has_taken_part_since() {
         sleep(GUARANTEE_TIMEOUT).await;
         network.heal_partitions();
         sleep(RECOVERY_TIMEOUT).await;
-        // Only `dying` and the lost disk could have the collection.
+        // Only `failing` and the lost disk could have the collection.
         assert_ne!(has_metadata_quorum(&isolated).await, is_acknowledged);
     });
 }
 
 /// The image and the removed node are a majority of the three nodes that both of them know.
 #[test]
-fn removed_witness_of_three_nodes_confirms_no_image_after_its_replacement() {
+fn removed_observer_of_three_nodes_confirms_no_image_after_its_replacement() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let (workload, network) = (load_collection(&cluster, 3).await, simulation.get_network());
-        let [old, returning, witness] = [0, 1, 2].map(|index| cluster.get_host(index));
+        let [old, returning, observer] = [0, 1, 2].map(|index| cluster.get_host(index));
         sleep(GUARANTEE_TIMEOUT).await;
         returning.machine.kill_process();
         sleep(2 * REBUILD_DELAY).await;
@@ -201,16 +201,16 @@ fn removed_witness_of_three_nodes_confirms_no_image_after_its_replacement() {
         old.machine.kill_process();
         let image = old.machine.get_disk().save_image();
 
-        network.isolate_nodes([&witness.machine]);
+        network.isolate_nodes([&observer.machine]);
         returning.restart_process();
         old.restart_process();
         sleep(REBUILD_DELAY).await;
-        let node_id = witness.get_node_id();
+        let node_id = observer.get_node_id();
         let removal =
             returning.run_request(async move |node| node.remove_node(node_id, true).await);
         removal.await.unwrap();
         let replacement = cluster.add_host();
-        network.isolate_nodes([&witness.machine]);
+        network.isolate_nodes([&observer.machine]);
         replacement.restart_process();
         sleep(RECOVERY_TIMEOUT).await;
         assert!(replacement.is_ready());
@@ -218,8 +218,8 @@ fn removed_witness_of_three_nodes_confirms_no_image_after_its_replacement() {
 
         old.machine.cut_power();
         network.heal_partitions();
-        network.isolate_nodes([&old.machine, &witness.machine]);
+        network.isolate_nodes([&old.machine, &observer.machine]);
         reboot_from_image(&old, &image);
-        assert_remains_unavailable(&workload, [&old, &witness]).await;
+        assert_remains_unavailable(&workload, [&old, &observer]).await;
     });
 }
