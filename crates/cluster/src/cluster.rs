@@ -223,12 +223,30 @@ impl Cluster {
     /// resumed gets a few heartbeat intervals to establish that.
     pub async fn require_node_majority(&self) -> Result<()> {
         const GRACE_PERIOD: Duration = Duration::from_millis(400);
-        let mut backoff = Backoff::for_foreground().with_timeout(METADATA_TIMEOUT);
-        while !backoff.is_expired() && poll_until(GRACE_PERIOD, || self.has_node_majority()).await {
-            if self.membership.majority_probes.confirm_majority().await {
-                return Ok(());
+        const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+        let confirm_majority = async {
+            let mut backoff = Backoff::for_foreground().with_timeout(METADATA_TIMEOUT);
+            while !backoff.is_expired() && self.wait_for_node_majority(GRACE_PERIOD).await {
+                if self.membership.majority_probes.confirm_majority().await {
+                    return true;
+                }
+                backoff.wait_for_retry().await;
             }
-            backoff.wait_for_retry().await;
+            false
+        };
+        // Rounds that are running when the heartbeats expire must not postpone the grace period.
+        let wait_for_expiry = async {
+            loop {
+                sleep(CHECK_INTERVAL).await;
+                if !self.wait_for_node_majority(GRACE_PERIOD).await {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            is_confirmed = confirm_majority => if is_confirmed { return Ok(()) },
+            () = wait_for_expiry => {}
         }
         Err(Error::Unavailable(format!(
             "Peer {} refuses writes: it cannot reach a majority of the cluster's peers",

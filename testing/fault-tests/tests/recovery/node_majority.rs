@@ -368,3 +368,23 @@ fn restarted_minority_does_not_return_to_its_former_majority() {
         );
     });
 }
+
+/// A second split starts a slow round of probes just before the heartbeats of the first expire.
+#[test]
+fn second_split_does_not_postpone_the_refusal_of_the_minority() {
+    for delay_ms in (1700..1900).step_by(5) {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 5).await;
+            let workload = load_collection(&cluster, 3).await;
+            let (hosts, network) = (cluster.list_hosts(), simulation.get_network());
+            let machines = Vec::from_iter(hosts.iter().map(|host| &host.machine));
+            network.isolate_nodes(machines[..2].iter().copied());
+            let split_minority = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.isolate_nodes([machines[0]]);
+            };
+            let check = check_minority_refuses_writes(&cluster, &workload, &hosts[..2]);
+            tokio::join!(check, split_minority);
+        });
+    }
+}
