@@ -27,6 +27,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A deletion under a text index failed all searches of its collection](decisions/deferred-posting-removal.md)
 - [A deletion needs a proof](decisions/deletion-needs-proof.md)
 - [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
+- [Extensible formats for shard data](decisions/extensible-data-formats.md)
 - [Defects found by the scripted fault tests](decisions/failure-catalog.md)
 - [Searches over 40 nodes](decisions/fan-out.md)
 - [Payload indexes and the filter planner](decisions/filter-planner.md)
@@ -45,8 +46,10 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Migration from Qdrant](decisions/migration.md)
 - [No node serves below cluster version 3](decisions/minimum-cluster-version.md)
 - [Metrics, events and the console](decisions/monitoring.md)
+- [Splitting the `node` crate](decisions/node-crate-split.md)
 - [One write ended all its replicas, and again at every start](decisions/node-wide-working-memory.md)
 - [Telling an old disk from a restart](decisions/old-disks.md)
+- [One harness for the scripts of known issues](decisions/one-harness-for-known-issues.md)
 - [Pages of an unchanged collection repeated points](decisions/one-ranking-for-all-pages.md)
 - [A drop, a cancellation and a drain's plan reported what did not happen](decisions/outcomes-of-operations.md)
 - [A description had outdated parameters](decisions/outdated-descriptions.md)
@@ -77,6 +80,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Snapshots and restores](decisions/snapshots-and-restores.md)
 - [Consistent pages of an approximate search](decisions/stable-pages.md)
 - [Staged installs](decisions/staged-install.md)
+- [Standard terms for private metaphors](decisions/standard-vocabulary.md)
 - [Storage layout: one row space per replica](decisions/storage-layout.md)
 - [Record files: the same vector files on every replica](decisions/storage-record-files.md)
 - [Tagged fields for new metadata](decisions/tagged-metadata.md)
@@ -196,6 +200,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A join evicted a node that ran, or whose disk was needed](bugs/membership/join-evicts-needed-node.md)
 - [A node that joined a recovered copy shut down the original cluster](bugs/membership/joined-copy-removed-originals.md)
 - [A late node took a skip and new voters for a recovered copy](bugs/membership/late-node-refused-new-voters.md)
+- [A second split postponed the minority's refusal](bugs/membership/late-refusal-after-a-second-split.md)
 - [A learner hid the wait for a lost voter](bugs/membership/learner-hid-awaited-voter.md)
 - [A join that was logged but not cached was refused forever](bugs/membership/logged-join-refused-forever.md)
 - [A minority acknowledged writes for two seconds](bugs/membership/minority-acknowledged-writes.md)
@@ -369,6 +374,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The G7 checker judged a write by an outdated map](bugs/tests/g7-checker-used-an-outdated-map.md)
 - [The power-loss test could keep the page cache](bugs/tests/power-loss-test-kept-page-cache.md)
 - [Two simulator tests had preconditions that depended on the schedule](bugs/tests/preconditions-depended-on-the-schedule.md)
+- [Review of the tests that changed with cluster version 4](bugs/tests/review-of-the-tests-for-cluster-version-4.md)
 - [The simulation destroyed a disk beside an unmounted one](bugs/tests/simulation-lost-two-disks.md)
 - [A step of the random simulation began while a drained node rejoined](bugs/tests/simulation-step-began-during-a-rejoin.md)
 - [The test of a fall of recall became weaker](bugs/tests/weakened-recall-test.md)
