@@ -49,7 +49,8 @@ pub use sampling::{PartialSample, SampleRequest, merge_samples, sample_points};
 pub use scroll::{PartialPage, find_matching_ids, scroll_points};
 pub use search::{SearchRequest, search_points};
 pub use shard_groups::{
-    GroupedViews, PartialHits, append_new_hits, merge_partial_hits, search_shard_groups,
+    GroupedViews, PartialHits, ShardOrigin, ViewOrigin, append_new_hits, merge_partial_hits,
+    search_shard_groups,
 };
 
 /// One view of each of a set of distinct shards of one collection.

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, ops::Deref, sync::Arc};
 
 use itertools::Itertools;
-use liveshard_model::{Result, ScoredRecord, SearchEffort};
+use liveshard_model::{NodeId, ReplicaId, Result, ScoredRecord, SearchEffort, ShardId};
 use liveshard_runtime::{Runtime, request_scope::TemporaryMemory};
 use serde::{Deserialize, Serialize};
 
@@ -28,26 +28,47 @@ const MAX_REPETITION_PROBABILITY: f64 = 0.004;
 pub struct GroupedViews {
     views: Views,
     groups: Arc<[Views]>,
+    origin: Arc<ViewOrigin>,
+}
+
+/// Identifies the views of one part of a read, for a later phase of the same request.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewOrigin {
+    pub node_id: NodeId,
+    /// In the order of the views.
+    pub shards: Vec<ShardOrigin>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardOrigin {
+    pub shard_id: ShardId,
+    pub replica_id: ReplicaId,
+    pub log_index: u64,
 }
 
 impl GroupedViews {
+    pub fn new(groups: Arc<[Views]>, origin: ViewOrigin) -> Self {
+        let views = match &*groups {
+            [views] => views.clone(),
+            groups => groups.concat().into(),
+        };
+        Self {
+            views,
+            groups,
+            origin: origin.into(),
+        }
+    }
+
+    pub fn get_origin(&self) -> &Arc<ViewOrigin> {
+        &self.origin
+    }
+
     /// Returns the sets of views to search separately. An exact result depends on no grouping.
     pub fn get_groups(&self, effort: SearchEffort) -> &[Views] {
         match effort {
             SearchEffort::Exact => std::slice::from_ref(&self.views),
             _ => &self.groups,
         }
-    }
-}
-
-impl FromIterator<Views> for GroupedViews {
-    fn from_iter<I: IntoIterator<Item = Views>>(groups: I) -> Self {
-        let groups: Arc<[Views]> = groups.into_iter().collect();
-        let views = match &*groups {
-            [views] => views.clone(),
-            groups => groups.concat().into(),
-        };
-        Self { views, groups }
     }
 }
 

@@ -231,6 +231,12 @@ impl<O: ReadOperation> FanOut<'_, O> {
         shard_ids: &[ShardId],
         exclusions: &[Exclusion],
     ) -> Result<Vec<Assignment>, StepError> {
+        if let Some(node_id) = self.operation.get_pinned_node()
+            && exclusions.is_empty()
+        {
+            let shard_ids = shard_ids.to_vec();
+            return Ok(vec![Assignment { node_id, shard_ids }]);
+        }
         let collection =
             get_placement(&self.reader.cluster, self.resolved).map_err(StepError::Collection)?;
         let find_exclusions = |shard_id| {

@@ -3,8 +3,8 @@
 use std::ops::Bound;
 
 use liveshard_model::{
-    Condition, Distance, FieldType, Filter, JsonPath, PointId, Predicate, Projection, Record,
-    Result, ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
+    Condition, Distance, FieldType, Filter, JsonPath, NodeId, PointId, Predicate, Projection,
+    Record, Result, ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
 };
 use liveshard_query::{
     self as query, ExampleRequest, FacetCounts, GroupedViews, OrderRequest, PartialPage,
@@ -30,6 +30,12 @@ pub trait ReadOperation: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether the operation is normally so short that a slow attempt indicates a slow node.
     fn is_hedged(&self) -> bool {
         false
+    }
+
+    /// The node whose views an earlier phase of the same request has read. It serves the operation if
+    /// it can, and without a read barrier, so the operation must check the `ViewOrigin`.
+    fn get_pinned_node(&self) -> Option<NodeId> {
+        None
     }
 
     /// The number of client requests that share the operation.

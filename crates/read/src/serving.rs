@@ -162,24 +162,9 @@ pub(crate) async fn read_local_shards<O: ReadOperation>(
     request: &ReadShards<O>,
 ) -> Result<O::Output, ReadRefusal> {
     let replicas = find_replicas(server, request)?;
-    let groups: Vec<_> = replicas.iter().map(|replica| replica.get_group()).collect();
-    let outcomes = server
-        .replication
-        .wait_for_read_barrier(&groups, Instant::now() + BARRIER_TIMEOUT)
-        .await;
-    collect_outcomes(
-        &request.shard_ids,
-        outcomes
-            .into_iter()
-            .map(|outcome| outcome.map_err(ReplicaFailure::Barrier)),
-    )?;
-    for (&shard_id, replica) in request.shard_ids.iter().zip(&replicas) {
-        if may_be_replaced(&server.cluster, replica).await {
-            return Err(ReadRefusal::Shards(vec![(
-                shard_id,
-                ReplicaFailure::NotCaughtUp,
-            )]));
-        }
+    let node_id = server.cluster.get_node_id();
+    if request.operation.get_pinned_node() != Some(node_id) {
+        pass_read_barrier(server, &request.shard_ids, &replicas).await?;
     }
     if !is_request_expensive() {
         server.read_queue.yield_to_executor(&server.runtime).await;
@@ -193,6 +178,7 @@ pub(crate) async fn read_local_shards<O: ReadOperation>(
         return Err(ReadRefusal::StaleMap { minimum_version });
     }
     let views = load_grouped_views(
+        node_id,
         server
             .cluster
             .load_map()
@@ -209,6 +195,33 @@ pub(crate) async fn read_local_shards<O: ReadOperation>(
         .operation
         .read_views(&server.runtime, &views)
         .await?)
+}
+
+async fn pass_read_barrier(
+    server: &ReadServer,
+    shard_ids: &[ShardId],
+    replicas: &[Arc<ShardReplica>],
+) -> Result<(), ReadRefusal> {
+    let groups: Vec<_> = replicas.iter().map(|replica| replica.get_group()).collect();
+    let outcomes = server
+        .replication
+        .wait_for_read_barrier(&groups, Instant::now() + BARRIER_TIMEOUT)
+        .await;
+    collect_outcomes(
+        shard_ids,
+        outcomes
+            .into_iter()
+            .map(|outcome| outcome.map_err(ReplicaFailure::Barrier)),
+    )?;
+    for (&shard_id, replica) in shard_ids.iter().zip(replicas) {
+        if may_be_replaced(&server.cluster, replica).await {
+            return Err(ReadRefusal::Shards(vec![(
+                shard_id,
+                ReplicaFailure::NotCaughtUp,
+            )]));
+        }
+    }
+    Ok(())
 }
 
 fn find_replicas<O>(

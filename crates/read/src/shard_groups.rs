@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use liveshard_query::{GroupedViews, Views};
+use liveshard_model::NodeId;
+use liveshard_query::{GroupedViews, ShardOrigin, ViewOrigin, Views};
 use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, Shard};
 
@@ -25,26 +26,37 @@ pub(crate) fn has_group_count(collection: &Collection, group_count: usize) -> bo
 
 /// Loads a view of each of `replicas`. They form one group if the map has no `collection`.
 pub(crate) fn load_grouped_views(
+    node_id: NodeId,
     collection: Option<&Arc<Collection>>,
     replicas: Vec<Arc<ShardReplica>>,
 ) -> GroupedViews {
     let mut groups: Vec<(Option<&Arc<Shard>>, Vec<_>)> = Vec::new();
+    let replica_count = replicas.len();
     for replica in replicas {
         let shard =
             collection.and_then(|collection| collection.get_shard(replica.get_key().shard_id));
-        let view = replica.get_store().load_view();
         let group = (groups.iter_mut()).rfind(|(first, _)| {
             first
                 .zip(shard)
                 .is_none_or(|(first, shard)| is_same_group(first, shard))
         });
         match group {
-            Some((_, views)) => views.push(view),
-            None => groups.push((shard, vec![view])),
+            Some((_, members)) => members.push(replica),
+            None => groups.push((shard, vec![replica])),
         }
     }
-    groups
-        .into_iter()
-        .map(|(_, views)| Views::from(views))
-        .collect()
+    let mut shards = Vec::with_capacity(replica_count);
+    let mut load_view = |replica: &Arc<ShardReplica>| {
+        let view = replica.get_store().load_view();
+        shards.push(ShardOrigin {
+            shard_id: replica.get_key().shard_id,
+            replica_id: replica.get_group().get_member().replica_id,
+            log_index: view.get_log_index(),
+        });
+        view
+    };
+    let groups = (groups.iter())
+        .map(|(_, members)| Views::from_iter(members.iter().map(&mut load_view)))
+        .collect();
+    GroupedViews::new(groups, ViewOrigin { node_id, shards })
 }
