@@ -5,17 +5,14 @@ use std::ops::Range;
 use liveshard_rows::{prefetch_slice, run_vectorized};
 use serde::{Deserialize, Serialize};
 
-use crate::codes::Residual;
+use crate::codes::{MAX_WIDE_LIST_COUNT, Residual};
 use crate::kernels::{RecordBatch, compute_dot, compute_squared_distance, sum_selected};
 use crate::selection::to_sort_key;
 use crate::space::{QuantizedVectors, Query};
 use crate::tolerance::is_within_tolerance;
 
-/// Codebooks and probe plans store it as a varint, which a wider type leaves unchanged.
-pub type ListId = u16;
-
-/// A list id in the fixed-width layouts of an `EncodedVector` and a segment. It never changes.
-pub type StoredListId = u16;
+/// Codebooks and probe plans store it as a varint. For codes and segments, see `CodeLayout`.
+pub type ListId = u32;
 
 /// A list, or a group of lists, with the score of its centroid.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,7 +75,7 @@ impl Centroids {
         if !query.is_dot {
             return 1.0;
         }
-        group.score / self.squared_norms[usize::from(group.list)].max(f32::MIN_POSITIVE)
+        group.score / self.squared_norms[group.list as usize].max(f32::MIN_POSITIVE)
     }
 
     /// The squared distance between the query and the anchor of `group`, whose score is exact.
@@ -87,14 +84,14 @@ impl Centroids {
             return 2.0 * group.score.abs();
         }
         let factor = self.compute_anchor_factor(query, group);
-        let squared_norm = self.squared_norms[usize::from(group.list)];
+        let squared_norm = self.squared_norms[group.list as usize];
         (query.squared_norm + factor * (factor * squared_norm - 2.0 * group.score)).abs()
     }
 
     /// The sort key of the rank of a centroid.
     #[inline(always)]
     fn compute_rank_key(&self, query: &Query, list: ScoredList) -> i32 {
-        to_sort_key(query.to_centroid_rank(list.score, self.lengths[usize::from(list.list)]))
+        to_sort_key(query.to_centroid_rank(list.score, self.lengths[list.list as usize]))
     }
 
     /// Sorts `lists` by rank, best last.
@@ -109,13 +106,13 @@ impl Centroids {
 
     /// Sets the exact score of each element of `lists`.
     pub fn compute_scores(&self, query: &Query, lists: &mut [ScoredList]) {
-        let indexes = lists.iter().map(|scored| scored.list.into());
+        let indexes = lists.iter().map(|scored| scored.list as usize);
         let dots = self.vectors.compute_dots(indexes, &query.fine_vector);
         for (scored, dot) in lists.iter_mut().zip(dots) {
             scored.score = dot;
             if !query.is_dot {
                 scored.score -=
-                    0.5 * (query.squared_norm + self.squared_norms[usize::from(scored.list)]);
+                    0.5 * (query.squared_norm + self.squared_norms[scored.list as usize]);
             }
         }
     }
@@ -162,7 +159,7 @@ impl CentroidTable {
             code_scales: Vec::new(),
             code_biases: Default::default(),
         };
-        assert!(table.get_list_count() <= usize::from(ListId::MAX));
+        assert!(table.get_list_count() <= MAX_WIDE_LIST_COUNT);
         for (group, centroids) in groups.iter().enumerate() {
             let start = table.list_groups.len();
             let lists = start..start + centroids.len() / dimension;
@@ -215,7 +212,7 @@ impl CentroidTable {
         let max_code_dot =
             (residual.values.len() as f32).sqrt() * self.groups.squared_norms[group].sqrt();
         let bias_magnitude = residual.squared_norm + scale * max_code_dot;
-        usize::from(self.list_groups[list]) == group
+        self.list_groups[list] as usize == group
             && self.codes[list * code.len()..][..code.len()] == code
             && is_within_tolerance(self.code_scales[list], scale, scale)
             && (self.code_biases.iter().zip(biases)).all(|(actual, expected)| {
@@ -246,7 +243,7 @@ impl CentroidTable {
             && covered_count == Some(grouped_count)
             && grouped_count >= 2
             && self.get_list_count() == grouped_count + ungrouped_count
-            && self.get_list_count() <= usize::from(ListId::MAX)
+            && self.get_list_count() <= MAX_WIDE_LIST_COUNT
             && self.codes.len() == grouped_count * dimension / 8
             && self.code_scales.len() == grouped_count
             && self
@@ -256,7 +253,7 @@ impl CentroidTable {
             && self
                 .list_groups
                 .iter()
-                .all(|&group| usize::from(group) < self.group_lists.len())
+                .all(|&group| (group as usize) < self.group_lists.len())
     }
 
     pub fn get_list_count(&self) -> usize {
@@ -274,13 +271,13 @@ impl CentroidTable {
 
     #[inline]
     pub fn get_group_lists(&self, group: ListId) -> Range<usize> {
-        self.group_lists[usize::from(group)].clone()
+        self.group_lists[group as usize].clone()
     }
 
     /// Returns `None` for an ungrouped list.
     #[inline]
     pub fn get_list_group(&self, list: ListId) -> Option<ListId> {
-        self.list_groups.get(usize::from(list)).copied()
+        self.list_groups.get(list as usize).copied()
     }
 
     /// The scale of the sign code of each grouped list.
@@ -334,15 +331,15 @@ impl CentroidTable {
     ) -> Vec<f32> {
         let mut batch = RecordBatch::new(query.levels.len() / 8, lists.len());
         for &list in lists {
-            batch.push_record(&self.codes, list.into());
+            batch.push_record(&self.codes, list as usize);
         }
         let mut sums = vec![0; lists.len()];
         sum_selected(&query.levels, &batch, 0, &mut sums);
         let biases = &self.code_biases[usize::from(query.is_dot)];
         let estimate_score = |((&list, sum), group): ((&ListId, i32), ScoredList)| {
             group.score
-                + self.code_scales[usize::from(list)] * query.to_sign_dot(sum)
-                + self.groups.compute_anchor_factor(query, group) * biases[usize::from(list)]
+                + self.code_scales[list as usize] * query.to_sign_dot(sum)
+                + self.groups.compute_anchor_factor(query, group) * biases[list as usize]
         };
         lists
             .iter()

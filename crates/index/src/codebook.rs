@@ -63,9 +63,7 @@ impl Codebook {
     }
 
     pub(crate) fn get_layout(&self) -> CodeLayout {
-        CodeLayout {
-            padded_dimension: self.space.get_padded_dimension() as u32,
-        }
+        CodeLayout::new(self.space.get_padded_dimension(), self.get_list_count())
     }
 
     pub(crate) fn prepare_query(&self, vector: &[f32]) -> Query {

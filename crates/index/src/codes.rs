@@ -14,7 +14,7 @@
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
 use liveshard_rows::Row;
 
-use crate::centroids::{ListId, StoredListId};
+use crate::centroids::ListId;
 use crate::kernels::compute_dot;
 
 /// The error variance of a sign code is this times `scale² * |q - a|²`.
@@ -26,13 +26,19 @@ const CODE_BUDGET_BITS: usize = 3072;
 /// The optimal step of a uniform quantizer for a unit Gaussian, at 2, 3 and 4 bits.
 const GAUSSIAN_STEPS: [f32; 3] = [0.9957, 0.5860, 0.3352];
 
+/// More lists require the wide `CodeLayout`, and so cluster version 4.
+pub const MAX_NARROW_LIST_COUNT: usize = u16::MAX as usize;
+pub const MAX_WIDE_LIST_COUNT: usize = 1 << 24;
+
 /// An entry is the sign bits of a residual followed by this trailer.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct EntryTrailer {
+    /// In the wide layout, its lowest byte is the third byte of the list id. That changes it by
+    /// less than 2^-15 of its value, and keeps an entry of 384 dimensions in one cache line.
     pub scale: f32,
     pub bias: f32,
-    pub list: StoredListId,
+    low_list_bits: u16,
     /// The upper half of the `f32` length of the tail that the projection removed.
     tail_length_bits: u16,
     /// Set when the entry is copied into a segment.
@@ -40,6 +46,12 @@ pub struct EntryTrailer {
 }
 
 impl EntryTrailer {
+    #[inline(always)]
+    pub fn get_list(&self, layout: CodeLayout) -> ListId {
+        (self.scale.to_bits() & layout.get_scale_list_mask()) << 16
+            | ListId::from(self.low_list_bits)
+    }
+
     #[inline(always)]
     pub fn get_tail_length(&self) -> f32 {
         f32::from_bits(u32::from(self.tail_length_bits) << 16)
@@ -62,16 +74,42 @@ pub fn read_trailer<T: Pod>(record: &[u8]) -> T {
     pod_read_unaligned(&record[record.len() - size_of::<T>()..])
 }
 
-/// The sizes of the codes of one vector.
+/// The sizes of the codes of one vector, and the width of its list ids: 16 bits in the narrow
+/// layout, and 24 in the wide one.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub struct CodeLayout {
-    pub padded_dimension: u32,
+    /// The padded dimension, plus `WIDE_FLAG` in the wide layout.
+    bits: u32,
 }
 
 impl CodeLayout {
+    const WIDE_FLAG: u32 = 1 << 31;
+
+    pub fn new(padded_dimension: usize, list_count: usize) -> Self {
+        let is_wide = list_count > MAX_NARROW_LIST_COUNT;
+        Self {
+            bits: padded_dimension as u32 | (u32::from(is_wide) * Self::WIDE_FLAG),
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_wide(self) -> bool {
+        self.bits & Self::WIDE_FLAG != 0
+    }
+
+    /// The bits of `EntryTrailer::scale` that belong to the list id.
+    #[inline(always)]
+    fn get_scale_list_mask(self) -> u32 {
+        u32::from(self.is_wide()) * 0xff
+    }
+
+    pub fn get_padded_dimension(self) -> usize {
+        (self.bits & !Self::WIDE_FLAG) as usize
+    }
+
     pub fn get_plane_bytes(self) -> usize {
-        self.padded_dimension as usize / 8
+        self.get_padded_dimension() / 8
     }
 
     pub fn get_entry_bytes(self) -> usize {
@@ -79,7 +117,7 @@ impl CodeLayout {
     }
 
     pub fn get_refinement_plane_count(self) -> usize {
-        let plane_count = CODE_BUDGET_BITS.checked_div(self.padded_dimension as usize);
+        let plane_count = CODE_BUDGET_BITS.checked_div(self.get_padded_dimension());
         plane_count
             .unwrap_or(0)
             .saturating_sub(2)
@@ -127,12 +165,18 @@ impl Residual {
         self.compute_factors(&levels, 1)
     }
 
-    pub fn append_entry(&self, list: ListId, tail_length: f32, output: &mut Vec<u8>) {
+    pub fn append_entry(
+        &self,
+        layout: CodeLayout,
+        list: ListId,
+        tail_length: f32,
+        output: &mut Vec<u8>,
+    ) {
         let RefinementTrailer { scale, bias, .. } = self.append_sign_code(output);
         output.extend_from_slice(bytes_of(&EntryTrailer {
-            scale,
+            scale: f32::from_bits(scale.to_bits() & !layout.get_scale_list_mask() | list >> 16),
             bias,
-            list,
+            low_list_bits: list as u16,
             tail_length_bits: (tail_length.to_bits() >> 16) as u16,
             row: 0,
         }));

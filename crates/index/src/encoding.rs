@@ -7,8 +7,8 @@ use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
 use crate::Codebook;
-use crate::centroids::{CentroidTable, ListId, ScoredList, StoredListId};
-use crate::codes::{CodeLayout, Residual};
+use crate::centroids::{CentroidTable, ListId, ScoredList};
+use crate::codes::{CodeLayout, EntryTrailer, Residual, read_trailer};
 use crate::kernels::compute_dot;
 use crate::ranking::ListRanker;
 use crate::space::{FineVector, Query};
@@ -21,7 +21,7 @@ const SOAR_WEIGHT: f32 = 2.0;
 
 /// The two lists and the codes of one vector under one codebook.
 // The bytes are a `Header`, the primary entry, the secondary entry and the refinement. Logs treat
-// them as opaque. A later layout sets a high bit of `CodeLayout`, which no released one uses.
+// them as opaque.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EncodedVector(Bytes);
 
@@ -29,7 +29,8 @@ pub struct EncodedVector(Bytes);
 #[repr(C)]
 struct Header {
     layout: CodeLayout,
-    lists: [StoredListId; 2],
+    /// Only release 0.3.0 and earlier read these, instead of the entries.
+    low_list_bits: [u16; 2],
 }
 
 /// The codes of one row, borrowed from an `EncodedVector` or a segment. The primary list is first.
@@ -44,13 +45,13 @@ pub struct RowCodes<'a> {
 impl EncodedVector {
     pub(crate) fn to_row_codes(&self, row: Row) -> RowCodes<'_> {
         let (header, codes) = self.0.split_at(size_of::<Header>());
-        let Header { layout, lists } = bytemuck::pod_read_unaligned(header);
+        let Header { layout, .. } = bytemuck::pod_read_unaligned(header);
         let (entries, refinement) = codes.split_at(2 * layout.get_entry_bytes());
-        let entries = entries.split_at(layout.get_entry_bytes()).into();
+        let entries: [_; 2] = entries.split_at(layout.get_entry_bytes()).into();
         RowCodes {
             row,
             layout,
-            lists,
+            lists: entries.map(|entry| read_trailer::<EntryTrailer>(entry).get_list(layout)),
             entries,
             refinement,
         }
@@ -80,10 +81,10 @@ impl Codebook {
         );
         bytes.extend_from_slice(bytemuck::bytes_of(&Header {
             layout,
-            lists: [primary_list, secondary_list],
+            low_list_bits: [primary_list as u16, secondary_list as u16],
         }));
-        primary.append_entry(primary_list, point.tail_length, &mut bytes);
-        secondary.append_entry(secondary_list, point.tail_length, &mut bytes);
+        primary.append_entry(layout, primary_list, point.tail_length, &mut bytes);
+        secondary.append_entry(layout, secondary_list, point.tail_length, &mut bytes);
         if let plane_count @ 1.. = layout.get_refinement_plane_count() {
             primary.append_refinement(plane_count, &mut bytes);
         }
@@ -100,7 +101,7 @@ impl Codebook {
     ) -> ListId {
         let point_dot = compute_dot(&point.values, &primary.values);
         let weight = SOAR_WEIGHT / primary.squared_norm.max(f32::MIN_POSITIVE);
-        let indexes = lists.iter().map(|scored| scored.list.into());
+        let indexes = lists.iter().map(|scored| scored.list as usize);
         let centroid_dots = self
             .table
             .lists
@@ -119,7 +120,7 @@ impl Codebook {
     }
 
     fn compute_residual(&self, point: &Query, squared_length: f32, list: ListId) -> Residual {
-        let list = usize::from(list);
+        let list = list as usize;
         let mut residual =
             Residual::new(&point.values, self.table.lists.vectors.decode_vector(list));
         residual.anchor_score -= 0.5 * point.tail_length * point.tail_length;

@@ -29,7 +29,7 @@ pub struct ListRanker<'a> {
 impl<'a> ListRanker<'a> {
     pub fn new(table: &'a CentroidTable, query: &'a Query) -> Self {
         let mut groups = table.score_groups(query);
-        let outlier_group = groups.swap_remove(CentroidTable::OUTLIER_GROUP.into());
+        let outlier_group = groups.swap_remove(CentroidTable::OUTLIER_GROUP as usize);
         let mut pending_groups = table.groups.sort_by_rank(query, &groups);
         pending_groups.push(outlier_group);
         Self {

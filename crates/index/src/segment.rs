@@ -4,6 +4,7 @@
 //! are empty, so only runs take space, and a bitmap with ranks maps a list to its run.
 
 mod builder;
+mod run_lists;
 mod validation;
 
 use std::ops::Range;
@@ -13,14 +14,14 @@ use bytes::Bytes;
 use liveshard_rows::{CACHE_LINE_BYTES, Row, prefetch_address, prefetch_slice};
 use memmap2::{Advice, MmapMut};
 
-use crate::centroids::{ListId, StoredListId};
+use crate::centroids::ListId;
 use crate::codes::CodeLayout;
 use crate::kernels::BLOCK_DIMENSION;
 use crate::{EncodedVector, FormatError};
 pub use builder::SegmentBuilder;
+use run_lists::RunLists;
 
 const MAGIC: [u8; 4] = *b"LSPS";
-const FORMAT_VERSION: u32 = 1;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -38,6 +39,11 @@ struct Header {
     padding: [u32; 8],
 }
 
+/// Version 2 has 32-bit `run_lists`, and may omit `list_words`.
+fn select_format_version(layout: CodeLayout) -> u32 {
+    if layout.is_wide() { 2 } else { 1 }
+}
+
 impl Header {
     /// The byte counts of the header and of the fields of `Sections`, in stored order.
     fn get_section_sizes(&self) -> [usize; 9] {
@@ -50,7 +56,7 @@ impl Header {
             size_of::<u32>() * (run_count + 1),
             size_of::<Row>() * 2 * row_count,
             size_of::<u32>() * row_count,
-            size_of::<StoredListId>() * run_count,
+            RunLists::get_id_bytes(self.layout) * run_count,
             self.refinement_bytes as usize * row_count,
         ]
     }
@@ -98,7 +104,8 @@ pub struct ListWord {
 pub struct Sections<'a> {
     /// Ascending and non-empty.
     pub row_words: &'a [RowWord],
-    /// Ends with an empty word, which stands for all later lists.
+    /// Ends with an empty word, which stands for all later lists. Empty if the layout is wide and
+    /// the runs are few.
     pub list_words: &'a [ListWord],
     /// The first entry index of each run, then the entry count.
     pub run_starts: &'a [u32],
@@ -106,7 +113,7 @@ pub struct Sections<'a> {
     pub entry_rows: &'a [Row],
     /// By ordinal.
     pub primary_entries: &'a [u32],
-    pub run_lists: &'a [StoredListId],
+    pub run_lists: RunLists<'a>,
     pub entries: &'a [u8],
     /// By ordinal.
     refinements: &'a [u8],
@@ -115,10 +122,13 @@ pub struct Sections<'a> {
 }
 
 impl<'a> Sections<'a> {
-    /// Returns whether `list` has a run, and if so its index, without a branch.
+    /// Returns whether `list` has a run, and if so its index. With `list_words`, no branch depends on `list`.
     #[inline(always)]
     pub fn find_run(&self, list: ListId) -> (bool, usize) {
-        let word = self.list_words[usize::from(list / 32).min(self.list_words.len() - 1)];
+        if self.list_words.is_empty() {
+            return self.run_lists.search_list(list);
+        }
+        let word = self.list_words[(list as usize / 32).min(self.list_words.len() - 1)];
         let run_index = word.rank + (word.bits & !(u32::MAX << (list % 32))).count_ones();
         (word.bits >> (list % 32) & 1 == 1, run_index as usize)
     }
@@ -126,17 +136,13 @@ impl<'a> Sections<'a> {
     /// Prefetches what a search reads to find the runs of `lists`.
     #[inline]
     pub fn prefetch_lists(&self, lists: &[ListId]) {
-        if self.run_lists.len() <= lists.len() {
-            prefetch_slice(self.run_lists);
+        if self.run_lists.len() <= lists.len() || self.list_words.is_empty() {
+            prefetch_slice(self.run_lists.as_bytes());
         } else if size_of_val(self.list_words) <= 64 * lists.len() {
             prefetch_slice(self.list_words);
         } else {
             for list in lists {
-                prefetch_address(
-                    self.list_words
-                        .as_ptr()
-                        .wrapping_add(usize::from(list / 32)),
-                );
+                prefetch_address(self.list_words.as_ptr().wrapping_add(*list as usize / 32));
             }
         }
     }
@@ -241,11 +247,14 @@ impl PostingSegment {
         FormatError::check_equal(
             "postings format version",
             header.format_version,
-            FORMAT_VERSION,
+            select_format_version(header.layout),
         )?;
         FormatError::check_consistency(
             "postings dimension",
-            (header.layout.padded_dimension as usize).is_multiple_of(BLOCK_DIMENSION),
+            header
+                .layout
+                .get_padded_dimension()
+                .is_multiple_of(BLOCK_DIMENSION),
         )?;
         FormatError::check_equal(
             "refinement size",
@@ -280,7 +289,7 @@ impl PostingSegment {
             run_starts: cast_slice(sections[4]),
             entry_rows: cast_slice(sections[5]),
             primary_entries: cast_slice(sections[6]),
-            run_lists: cast_slice(sections[7]),
+            run_lists: RunLists::new(self.header.layout, sections[7]),
             refinements: sections[8],
             entry_bytes: self.header.layout.get_entry_bytes(),
             refinement_bytes: self.header.refinement_bytes as usize,

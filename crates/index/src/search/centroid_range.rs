@@ -52,13 +52,13 @@ impl<'a> CentroidRange<'a> {
             // Rounding a centroid to 8 bits changes a dot product by up to about one step. Its
             // effect on a distance is already in the deviations, through the residuals.
             let rounding_error = if query.is_dot {
-                centroids.vectors.get_step(list.into())
+                centroids.vectors.get_step(list as usize)
             } else {
                 0.0
             };
             self.scores.add_value(score, rounding_error);
             if query.has_similar_lengths {
-                let cosine = query.to_centroid_rank(score, centroids.lengths[usize::from(list)]);
+                let cosine = query.to_centroid_rank(score, centroids.lengths[list as usize]);
                 self.cosines.add_value(cosine, length_tolerance);
             }
         }

@@ -41,8 +41,8 @@ impl<'a> Neighborhood<'a> {
         let codes = Scanner::locate_codes(scanner.sources, &estimates);
         let mut neighbors = Vec::with_capacity(codes.len());
         for (estimate, (entry, refinement)) in estimates.iter().zip(codes) {
-            let primary_list = read_trailer::<EntryTrailer>(entry).list;
-            let centroid = (codebook.table.lists.vectors).decode_vector(primary_list.into());
+            let primary_list = read_trailer::<EntryTrailer>(entry).get_list(codebook.get_layout());
+            let centroid = (codebook.table.lists.vectors).decode_vector(primary_list as usize);
             let mut point = decode_residual(codebook.get_layout(), entry, refinement);
             let squared_residual = compute_dot(&point, &point);
             for (value, offset) in point.iter_mut().zip(&centroid) {

@@ -47,7 +47,7 @@ pub struct Estimate {
     pub source_index: u32,
     pub row: Row,
     /// The first probe that found the row.
-    pub probe_index: u16,
+    pub probe_index: u32,
     /// Whether an earlier row of the pool has the same vector. See `limit_duplicates`.
     pub is_duplicate: bool,
 }
@@ -237,7 +237,7 @@ impl<'a> Pool<'a> {
             return f32::INFINITY;
         }
         let is_late = |estimate: &&Estimate| {
-            self.is_in_sample(estimate) && usize::from(estimate.probe_index) >= late_probe_index
+            self.is_in_sample(estimate) && estimate.probe_index as usize >= late_probe_index
         };
         let late_count = self.estimates.iter().filter(is_late).count() as f32;
         let late_fraction = (late_count + 0.5) / self.sample_count as f32;

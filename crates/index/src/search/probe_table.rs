@@ -4,7 +4,7 @@ use liveshard_rows::run_vectorized;
 
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
-use crate::codes::{EntryTrailer, SIGN_CODE_VARIANCE};
+use crate::codes::{CodeLayout, EntryTrailer, SIGN_CODE_VARIANCE};
 use crate::space::Query;
 
 /// The upper bound of an estimated centroid score uses this fraction of `Effort::confidence`.
@@ -18,7 +18,7 @@ const MIN_RANDOM_STEP_COUNT: f32 = 6.0;
 const PARALLEL_VARIANCE_FACTOR: f32 = 0.25;
 
 /// The value in `ProbeTable::probe_indexes` of a list without a probe.
-const NO_PROBE: u16 = u16::MAX;
+const NO_PROBE: u32 = u32::MAX;
 
 /// The terms that the entries of one list share.
 #[derive(Clone, Copy, Default)]
@@ -57,9 +57,10 @@ impl GroupProbe {
 pub struct ProbeTable<'a> {
     codebook: &'a Codebook,
     query: &'a Query,
+    pub layout: CodeLayout,
     pub probes: Vec<Probe>,
     /// For each list, its index in `probes`.
-    pub probe_indexes: Vec<u16>,
+    pub probe_indexes: Vec<u32>,
     /// For each probe, whether its score is only an upper bound from the centroid's sign code.
     estimate_flags: Vec<bool>,
     /// Empty unless scores are estimated.
@@ -72,6 +73,7 @@ impl<'a> ProbeTable<'a> {
         Self {
             codebook,
             query,
+            layout: codebook.get_layout(),
             probes: Vec::with_capacity(256),
             probe_indexes: vec![NO_PROBE; codebook.get_list_count()],
             estimate_flags: Vec::with_capacity(256),
@@ -82,20 +84,21 @@ impl<'a> ProbeTable<'a> {
 
     #[inline(always)]
     pub fn get_probe(&self, list: ListId) -> Probe {
-        self.probes[usize::from(self.probe_indexes[usize::from(list)])]
+        self.probes[self.probe_indexes[list as usize] as usize]
     }
 
-    pub fn find_probe_index(&self, list: ListId) -> Option<u16> {
-        Some(self.probe_indexes[usize::from(list)]).filter(|&index| index != NO_PROBE)
+    pub fn find_probe_index(&self, list: ListId) -> Option<u32> {
+        Some(self.probe_indexes[list as usize]).filter(|&index| index != NO_PROBE)
     }
 
     /// The probe of an entry's list, with the entry's own distance from its anchor. The anchor of a
     /// vector that is longer than its centroid is shorter than any dot product query.
     #[inline(always)]
     pub fn get_entry_probe(&self, entry: EntryTrailer) -> Probe {
-        let mut probe = self.get_probe(entry.list);
+        let list = entry.get_list(self.layout);
+        let mut probe = self.get_probe(list);
         if self.query.is_dot {
-            let ratio = entry.scale / self.codebook.table.lists.lengths[usize::from(entry.list)];
+            let ratio = entry.scale / self.codebook.table.lists.lengths[list as usize];
             // The squared length of the residual, relative to that of the centroid.
             let squared_ratio =
                 (1.0 - SIGN_CODE_VARIANCE) * self.query.values.len() as f32 * ratio * ratio;
@@ -136,10 +139,10 @@ impl<'a> ProbeTable<'a> {
 
     #[inline(always)]
     fn reserve_probe(&mut self, list: ListId, is_estimate: bool) -> bool {
-        let probe_index = &mut self.probe_indexes[usize::from(list)];
+        let probe_index = &mut self.probe_indexes[list as usize];
         let is_new = *probe_index == NO_PROBE;
         if is_new {
-            *probe_index = self.probes.len() as u16;
+            *probe_index = self.probes.len() as u32;
             self.probes.push(Probe::default());
             self.estimate_flags.push(is_estimate);
         }
@@ -148,10 +151,10 @@ impl<'a> ProbeTable<'a> {
 
     #[inline(always)]
     fn set_probe(&mut self, list: ScoredList, margin: f32) {
-        let probe_index = self.probe_indexes[usize::from(list.list)];
-        self.probes[usize::from(probe_index)] = self.create_probe(
+        let probe_index = self.probe_indexes[list.list as usize];
+        self.probes[probe_index as usize] = self.create_probe(
             list.score,
-            &self.codebook.table.lists.lengths[usize::from(list.list)],
+            &self.codebook.table.lists.lengths[list.list as usize],
             margin,
         );
     }
@@ -191,7 +194,7 @@ impl<'a> ProbeTable<'a> {
                 random_margin: CENTROID_CONFIDENCE_FACTOR * confidence * variance.sqrt(),
                 worst_margin: (query.values.len() as f32 * variance).sqrt(),
                 min_random_scale: MIN_RANDOM_STEP_COUNT
-                    * table.groups.vectors.get_step(group.list.into()),
+                    * table.groups.vectors.get_step(group.list as usize),
             }
         };
         self.groups = groups.iter().map(create_group_probe).collect();
@@ -224,7 +227,7 @@ impl<'a> ProbeTable<'a> {
             },
         );
         for (list, probe_index) in self.probe_indexes[..probes.len()].iter_mut().enumerate() {
-            *probe_index = list as u16;
+            *probe_index = list as u32;
         }
         self.estimate_flags.resize(probes.len(), true);
         self.probes = probes;
@@ -252,7 +255,7 @@ impl<'a> ProbeTable<'a> {
                 None => self.score_exactly([list].into_iter()),
                 Some(group) if self.reserve_probe(list, true) => {
                     new_lists.push(list);
-                    groups.push(self.groups[usize::from(group)]);
+                    groups.push(self.groups[group as usize]);
                 }
                 Some(_) => {}
             }
@@ -263,7 +266,7 @@ impl<'a> ProbeTable<'a> {
             groups.iter().map(|probe| probe.group),
         );
         for ((list, group_probe), score) in new_lists.into_iter().zip(groups).zip(scores) {
-            let margin = group_probe.compute_margin(table.get_code_scales()[usize::from(list)]);
+            let margin = group_probe.compute_margin(table.get_code_scales()[list as usize]);
             self.set_probe(ScoredList { list, score }, margin);
         }
     }
@@ -273,8 +276,8 @@ impl<'a> ProbeTable<'a> {
         let mut scored_lists = Vec::with_capacity(lists.size_hint().0);
         for list in lists {
             self.reserve_probe(list, true);
-            let probe_index = self.probe_indexes[usize::from(list)];
-            if std::mem::take(&mut self.estimate_flags[usize::from(probe_index)]) {
+            let probe_index = self.probe_indexes[list as usize];
+            if std::mem::take(&mut self.estimate_flags[probe_index as usize]) {
                 scored_lists.push(ScoredList { list, score: 0.0 });
             }
         }

@@ -75,7 +75,7 @@ impl Scanner<'_> {
         sum_selected(&query.levels, &planes, 0, &mut sums);
         let lists = codes
             .iter()
-            .map(|(entry, _)| read_trailer::<EntryTrailer>(entry).list);
+            .map(|(entry, _)| read_trailer::<EntryTrailer>(entry).get_list(layout));
         self.probe_table.score_exactly(lists);
 
         let rows = codes.into_iter().zip(sums.chunks(plane_count));

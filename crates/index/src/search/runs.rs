@@ -106,8 +106,8 @@ impl<'a> RunReader<'a> {
             count += usize::from(is_hit);
         };
         if sections.run_lists.len() <= lists.len() {
-            for (run_index, &list) in sections.run_lists.iter().enumerate() {
-                let probe_index = usize::from(scanner.probe_table.probe_indexes[usize::from(list)]);
+            for (run_index, list) in sections.run_lists.iterate_lists().enumerate() {
+                let probe_index = scanner.probe_table.probe_indexes[list as usize] as usize;
                 let is_new = probe_index.wrapping_sub(first_probe_index) < lists.len();
                 push_run_if(is_new, probe_index, run_index);
             }

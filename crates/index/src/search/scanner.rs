@@ -66,7 +66,7 @@ fn bound_scores<'a>(
     let is_estimating = probe_table.is_estimating();
     for (bound, (entry, sum)) in bounds.iter_mut().zip(entries) {
         let trailer: EntryTrailer = read_trailer(entry);
-        let probe = probe_table.get_probe(trailer.list);
+        let probe = probe_table.get_probe(trailer.get_list(probe_table.layout));
         let sign_dot = factor * sum as f32 + (offset + confidence * probe.unit_deviation);
         *bound = trailer.scale * sign_dot + (probe.centroid_score + trailer.bias);
         if is_estimating {
@@ -173,7 +173,8 @@ impl<'a> Scanner<'a> {
         let has_sums = self.probe_table.is_estimating_on_demand();
         if has_sums {
             sum_selected(&query.levels, entries, 0, &mut sums);
-            let get_list = |entry| read_trailer::<EntryTrailer>(entry).list;
+            let layout = self.probe_table.layout;
+            let get_list = |entry| read_trailer::<EntryTrailer>(entry).get_list(layout);
             let lists = entries.iterate_records(0..entries.len()).map(get_list);
             self.probe_table.add_estimated_probes(lists);
         }
@@ -208,13 +209,13 @@ impl<'a> Scanner<'a> {
 
     /// Each step is a loop of its own, so that the cache misses of different rows overlap.
     fn admit_entries(&mut self, queue_indexes: &[usize], sums: &[i32]) {
-        let entries = &self.queued_entries;
+        let (entries, layout) = (&self.queued_entries, self.probe_table.layout);
         let trailers: Vec<EntryTrailer> = queue_indexes
             .iter()
             .map(|&index| read_trailer(entries.get_record(index)))
             .collect();
         self.probe_table
-            .score_exactly(trailers.iter().map(|trailer| trailer.list));
+            .score_exactly(trailers.iter().map(|trailer| trailer.get_list(layout)));
         let create_estimate = |(&index, trailer): (&usize, EntryTrailer)| {
             let probe = self.probe_table.get_entry_probe(trailer);
             let (score, deviation) = estimate_score(self.query, probe, trailer, sums[index]);
@@ -227,7 +228,7 @@ impl<'a> Scanner<'a> {
                     - 1]
                 .1,
                 row: trailer.row,
-                probe_index: self.probe_table.probe_indexes[usize::from(trailer.list)],
+                probe_index: self.probe_table.probe_indexes[trailer.get_list(layout) as usize],
                 is_duplicate: false,
             }
         };

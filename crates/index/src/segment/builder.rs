@@ -4,12 +4,15 @@ use bytemuck::{Zeroable, bytes_of, cast_slice};
 use liveshard_rows::Row;
 
 use super::{
-    FORMAT_VERSION, Header, ListWord, MAGIC, PostingSegment, RowWord, create_aligned_bytes,
-    find_ordinal,
+    Header, ListWord, MAGIC, PostingSegment, RowWord, RunLists, create_aligned_bytes, find_ordinal,
+    select_format_version,
 };
 use crate::EncodedVector;
 use crate::centroids::ListId;
 use crate::codes::CodeLayout;
+
+/// A sparser bitmap would be larger than the entries: a million lists take 250 kB, also for one row.
+const MAX_LIST_WORDS_PER_RUN: usize = 8;
 
 struct InputRow<'a> {
     row: Row,
@@ -70,7 +73,7 @@ impl<'a> SegmentBuilder<'a> {
         for &entry_index in sections.primary_entries {
             primary_flags[entry_index as usize] = true;
         }
-        for (run_index, &list) in sections.run_lists.iter().enumerate() {
+        for (run_index, list) in sections.run_lists.iterate_lists().enumerate() {
             for entry_index in sections.get_run_entries(run_index) {
                 let row = sections.entry_rows[entry_index];
                 if retained_count == segment.get_row_count() || is_retained(row) {
@@ -110,12 +113,12 @@ impl<'a> SegmentBuilder<'a> {
         let entry_count = u32::try_from(entries.len());
         run_starts.push(entry_count.expect("a segment has fewer than 2^31 rows"));
         let entry_rows: Vec<Row> = entries.iter().map(|entry| entry.row).collect();
-        let list_words = build_list_words(&run_lists);
-
         let layout = self.layout.unwrap_or(CodeLayout::zeroed());
+        let list_words = build_list_words(layout, &run_lists);
+
         let header = Header {
             magic: MAGIC,
-            format_version: FORMAT_VERSION,
+            format_version: select_format_version(layout),
             layout,
             refinement_bytes: layout.get_refinement_bytes() as u32,
             row_count: rows.len() as u32,
@@ -141,7 +144,9 @@ impl<'a> SegmentBuilder<'a> {
             append_bytes(cast_slice(&run_starts));
             append_bytes(cast_slice(&entry_rows));
             append_bytes(cast_slice(&primary_entries));
-            append_bytes(cast_slice(&run_lists));
+            for list in run_lists {
+                append_bytes(&list.to_le_bytes()[..RunLists::get_id_bytes(layout)]);
+            }
             for input in rows {
                 append_bytes(input.refinement);
             }
@@ -176,13 +181,14 @@ fn build_row_words(sorted_rows: &[InputRow]) -> Vec<RowWord> {
         .collect()
 }
 
-pub(super) fn build_list_words(run_lists: &[ListId]) -> Vec<ListWord> {
-    let word_count = run_lists
-        .last()
-        .map_or(1, |&list| usize::from(list / 32) + 2);
+pub(super) fn build_list_words(layout: CodeLayout, run_lists: &[ListId]) -> Vec<ListWord> {
+    let word_count = run_lists.last().map_or(1, |&list| list as usize / 32 + 2);
+    if layout.is_wide() && word_count > MAX_LIST_WORDS_PER_RUN * run_lists.len() {
+        return Vec::new();
+    }
     let mut words = vec![ListWord::zeroed(); word_count];
     for (run_index, list) in run_lists.iter().enumerate().rev() {
-        let word = &mut words[usize::from(list / 32)];
+        let word = &mut words[*list as usize / 32];
         word.bits |= 1 << (list % 32);
         word.rank = run_index as u32;
     }

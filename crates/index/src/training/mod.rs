@@ -214,7 +214,7 @@ async fn run_lloyd_iteration(
         move |indexes| {
             let assign_point = |index| {
                 let point = job_set.space.prepare_point(&job_set.load_vector(index));
-                usize::from(ListRanker::new(&table, &point).take_lists(4)[0].list)
+                ListRanker::new(&table, &point).take_lists(4)[0].list as usize
             };
             indexes.map(assign_point).collect()
         },
@@ -259,6 +259,6 @@ fn build_table(centroids: &[f32], group_centroids: &[f32], space: &Space) -> Cen
     for (centroid, group) in members {
         groups[group].extend_from_slice(centroid);
     }
-    groups.insert(CentroidTable::OUTLIER_GROUP.into(), outliers);
+    groups.insert(CentroidTable::OUTLIER_GROUP as usize, outliers);
     CentroidTable::from_groups(&groups, &space.origin)
 }

@@ -94,7 +94,7 @@ impl Codebook {
         let lists = Vec::from_iter(
             points
                 .iter()
-                .map(|point| usize::from(find_nearest_lists(&self.table, point)[0].list)),
+                .map(|point| find_nearest_lists(&self.table, point)[0].list as usize),
         );
         let mut unresolved_count = 0;
         for members in group_by_cluster(&lists) {
