@@ -22,6 +22,12 @@ join does not need that: the replaced process has provably stopped, and most nod
 `RemovalRisks::find_objection` combines both. `remove --force` accepts a lost node without an objection, `recover without-peer`
 accepts one with an objection, and `status` proposes whichever applies. No lost node can therefore be refused by both.
 
+The metadata leader repeats the check of the node majority, for one removal at a time. Without that, five concurrent removals from
+eleven nodes, followed by a split, gave both sides a majority, and one side described outdated parameters. That did not suffice: after
+one removal, the five voters won a tie against five nodes that were a majority with the removed one. So a tie no longer permits a removal, or acknowledges a parameter
+update, in a cluster of five or more that has removed a node. A stricter description would have failed reads instead. A replica that has a log counts only once
+it is open: `status` had proposed the removal beside one that was loading, or had no files.
+
 A single node with a network address admits its first peer only if its `--join` names another node. The existing wait for join
 addresses then covers the old disk.
 
@@ -38,7 +44,8 @@ addresses then covers the old disk.
 
 - A loopback founder grows without `--join`, and `old_loopback_founder.py` still loses its writes.
 - A join list that is rolled back together with the disk, or that names only removed nodes, causes no wait.
-- Damage that no read or scrub has found is not reported. On a waiting node, a replica that is still loading or has no files counts.
+- Damage that no read or scrub has found is not reported. On a waiting node of 0.3.0, a replica that is still loading or has no files counts.
 - Without a metadata quorum, the test uses the cached map. A voter that has relied on the announced removal completes it, even if a
   logged change makes a shard need the node.
-- Concurrent removals each check the node majority before any of them commits. Only the shards' majorities are checked at the commit.
+- After a removal that one side of a split has missed, both sides can have a majority for writes if the other side wins a tie.
+- A metadata leader of 0.3.0 commits concurrent removals without a second check of the node majority.

@@ -53,4 +53,5 @@ pub use init::{InitReceiver, InitSender, create_init_channel};
 pub use membership::{MAJORITY_WINDOW, Membership, join_cluster};
 pub use options::ClusterOptions;
 pub use origins::{ORIGINS_DIRECTORY, ORPHAN_DIRECTORY, OriginFiles, move_durably};
+pub use removals::is_tie_after_removal;
 pub use reports::ReplicaReport;

@@ -91,10 +91,15 @@ impl<'a> Redundancy<'a> {
         let condition = self.reports.find_condition(node_id, shard.key);
         let awaits_lost_node =
             || iter_member_ids(&self.awaited_peers[&node_id]).any(|id| self.lost_ids.contains(&id));
+        // Its files may prove damaged. A report omits a replica only if that has no log.
+        let is_loading = !self.reports.free_byte_counts.contains_key(&node_id)
+            || self.reports.replica_conditions[&node_id].get(&shard.key)
+                == Some(&ReplicaCondition::Unreported);
         // Without a metadata quorum, a node may lack the map that starts its replica.
         !condition.is_some_and(ReplicaCondition::is_corrupt)
             && (condition.is_some_and(ReplicaCondition::is_operational)
-                || (self.can_resume(node_id, &shard.replicas)
+                || (!is_loading
+                    && self.can_resume(node_id, &shard.replicas)
                     && (!self.has_quorum || awaits_lost_node())))
     }
 }

@@ -16,7 +16,7 @@ use crate::{
 
 const DURABLE_MAP_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ATTEMPT_COUNT: usize = 3;
-const NO_MAJORITY_REASON: &str =
+pub(crate) const NO_MAJORITY_REASON: &str =
     "the reachable peers that have stored the current shard map are no node majority";
 
 /// What the removal of each unreachable node would risk.
@@ -96,8 +96,20 @@ impl<'a> RemovalRisks<'a> {
     }
 }
 
+/// Whether the other nodes may have missed a removal, and be a majority together with the removed node.
+/// A smaller cluster had only voters before it, and a voter leaves only after a change of the voters.
+pub fn is_tie_after_removal(map: &ShardMap, confirmed_ids: &BTreeSet<NodeId>) -> bool {
+    const MAX_VOTER_COUNT: usize = 5;
+    let (confirmed, unconfirmed) = (map.nodes.keys())
+        .filter(|&&id| map.is_node_counted(id))
+        .partition::<Vec<&NodeId>, _>(|id| confirmed_ids.contains(id));
+    confirmed.len() == unconfirmed.len()
+        && map.nodes.len() >= MAX_VOTER_COUNT
+        && (map.nodes.len() as u64) < map.get_last_node_id().0
+}
+
 /// If so, no earlier set of counted nodes can still form a majority, even after restarts (G7).
-async fn is_stored_by_node_majority(membership: &Membership, map: &ShardMap) -> bool {
+pub(crate) async fn is_stored_by_node_majority(membership: &Membership, map: &ShardMap) -> bool {
     let request = &WaitForDurableMap(map.version);
     let mut reachable_ids = map.nodes.keys().copied().collect_vec();
     reachable_ids.retain(|&id| membership.is_reachable(id));
@@ -108,7 +120,9 @@ async fn is_stored_by_node_majority(membership: &Membership, map: &ShardMap) -> 
     let (mut responses, mut storing_ids) = (FuturesUnordered::from_iter(calls), BTreeSet::new());
     while let Some(node_id) = responses.next().await {
         storing_ids.extend(node_id);
-        if map.has_node_majority(|id| storing_ids.contains(&id)) {
+        if map.has_node_majority(|id| storing_ids.contains(&id))
+            && !is_tie_after_removal(map, &storing_ids)
+        {
             return true;
         }
     }

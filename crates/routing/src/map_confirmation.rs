@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use liveshard_cluster::Cluster;
+use liveshard_cluster::{Cluster, is_tie_after_removal};
 use liveshard_model::{
     ClusterVersion, CollectionConfig, CollectionId, Error, MapVersion, NodeId, Result, Tagged,
 };
@@ -86,7 +86,13 @@ pub async fn wait_for_stored_update(
         let response = Backoff::for_foreground().retry_operation(send_request, |_| true);
         response.await.is_ok()
     };
-    match timeout(STORAGE_TIMEOUT, collect_majority(&map, confirm_storage)).await {
+    let is_sufficient = |ids: &BTreeSet<NodeId>| !is_tie_after_removal(&map, ids);
+    match timeout(
+        STORAGE_TIMEOUT,
+        collect_majority(&map, confirm_storage, is_sufficient),
+    )
+    .await
+    {
         Ok(true) => Ok(()),
         _ => Err(Error::UnknownOutcome(format!(
             "The collection changed, but a majority of the peers has not stored map version {version} \
@@ -119,16 +125,17 @@ pub async fn confirm_parameters(
     excerpt.config.as_ref() == Some(&resolved.collection.config)
         && timeout(
             CONFIRMATION_TIMEOUT,
-            collect_majority(&map, confirm_excerpt),
+            collect_majority(&map, confirm_excerpt, |_| true),
         )
         .await
             == Ok(true)
 }
 
-/// Asks all nodes, and returns true once a node majority has confirmed.
+/// Asks all nodes, and returns true once a node majority that satisfies `is_sufficient` has confirmed.
 async fn collect_majority<F: Future<Output = bool>>(
     map: &ShardMap,
     request_confirmation: impl Fn(NodeId) -> F,
+    is_sufficient: impl Fn(&BTreeSet<NodeId>) -> bool,
 ) -> bool {
     let mut responses = FuturesUnordered::new();
     for &node_id in map.nodes.keys() {
@@ -138,7 +145,8 @@ async fn collect_majority<F: Future<Output = bool>>(
     let mut confirmed_ids = BTreeSet::new();
     while let Some(node_id) = responses.next().await {
         confirmed_ids.extend(node_id);
-        if map.has_node_majority(|id| confirmed_ids.contains(&id)) {
+        if map.has_node_majority(|id| confirmed_ids.contains(&id)) && is_sufficient(&confirmed_ids)
+        {
             return true;
         }
     }

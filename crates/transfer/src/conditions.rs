@@ -8,7 +8,7 @@ use liveshard_replica::ShardReplica;
 
 use crate::context::Context;
 
-/// Omits the replicas that are being opened.
+/// Omits the replicas that are being created, and so have acknowledged no write.
 pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<GlobalShardId, ReplicaReport> {
     let map = context.cluster.load_map();
     let open_errors = context.open_errors.lock().clone();
@@ -21,14 +21,20 @@ pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<GlobalShardId, Re
                 size_bytes: replica.get_store().estimate_size_bytes(),
                 condition: get_replica_condition(context, &replica),
             },
-            None => ReplicaReport {
-                size_bytes: 0,
-                condition: match open_errors.get(&member.replica_id) {
+            None => {
+                let has_log = (context.replication.get_purged_index(member.replica_id)).is_some();
+                let condition = match open_errors.get(&member.replica_id) {
                     Some(Error::Internal(_)) => ReplicaCondition::RecoveringCorrupt,
+                    Some(Error::NotFound(_)) if has_log => ReplicaCondition::RecoveringCorrupt,
                     Some(_) => ReplicaCondition::Recovering,
+                    None if has_log => ReplicaCondition::Unreported,
                     None => continue,
-                },
-            },
+                };
+                ReplicaReport {
+                    size_bytes: 0,
+                    condition,
+                }
+            }
         };
         reports.insert(shard.key, report);
     }

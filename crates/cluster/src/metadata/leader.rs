@@ -14,14 +14,21 @@ use liveshard_replication::{Group, ProposeError, Replication, RequestId};
 use liveshard_shard_map::{Command, Replica};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::Instant,
+};
 
 use super::{
     state_machine::{Checkpoint, CommandOutcome},
     to_member,
 };
 use crate::{
-    Membership, log_damage::LogDamage, map_store::wait_for_map, upgrade::ReadFinalVersion,
+    Membership,
+    log_damage::LogDamage,
+    map_store::wait_for_map,
+    removals::{NO_MAJORITY_REASON, is_stored_by_node_majority},
+    upgrade::ReadFinalVersion,
 };
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -103,6 +110,8 @@ pub(crate) struct Voter {
     /// Whether `drive_upgrade` may propose a command for bindings that it has requested.
     pub is_raising_version: AtomicBool,
     pub unrecorded_deletion_version: Arc<AtomicU64>,
+    /// Held from the check of a guarded removal until its commit.
+    pub removal_lock: Mutex<()>,
 }
 
 pub(super) type VoterSlot = Arc<ArcSwapOption<Voter>>;
@@ -112,15 +121,18 @@ pub(super) fn register_handlers(transport: &Transport, slot: &VoterSlot) {
         transport,
         slot,
         |voter, request: SubmitCommand| async move {
-            let result = voter.propose_command(Some(request.request_id), &request.command);
-            result.await.map_err(|error| Refusal {
-                is_outcome_unknown: error == ProposeError::UnknownOutcome,
-                used_process_id: match error {
-                    ProposeError::ProcessIdTooLow { process_id } => Some(process_id),
-                    _ => None,
-                },
-                ..Refusal::new(error)
-            })
+            if let Command::Guarded { command, .. } = &request.command
+                && let Command::RemoveNode { node_id, .. } = **command
+            {
+                // A cancelled call must not release the lock before its entry is decided.
+                let runtime = voter.membership.runtime.clone();
+                let (sender, receiver) = oneshot::channel();
+                let removal =
+                    async move { drop(sender.send(voter.serve_removal(node_id, request).await)) };
+                runtime.spawn_task(removal).detach();
+                return receiver.await.map_err(Refusal::new)?;
+            }
+            voter.serve_command(request).await
         },
     );
     register_leader_handler(transport, slot, |voter, ReadVersion| async move {
@@ -162,6 +174,37 @@ fn register_leader_handler<R, T, F>(
 }
 
 impl Voter {
+    /// Commits one removal at a time, each once the node majority has stored the previous one. Two
+    /// maps that differ by several nodes can have disjoint node majorities (G7).
+    async fn serve_removal(
+        &self,
+        node_id: NodeId,
+        request: SubmitCommand,
+    ) -> Result<CommandOutcome, Refusal> {
+        let _guard = self.removal_lock.lock().await;
+        let term = self.confirm_version().await?.term;
+        let map = self.membership.store.load_received_map();
+        if map.is_staying(node_id) && !is_stored_by_node_majority(&self.membership, &map).await {
+            return Err(Refusal::new(NO_MAJORITY_REASON));
+        }
+        if self.group.get_status().term != term {
+            return Err(Refusal::new("its term has changed"));
+        }
+        self.serve_command(request).await
+    }
+
+    async fn serve_command(&self, request: SubmitCommand) -> Result<CommandOutcome, Refusal> {
+        let result = self.propose_command(Some(request.request_id), &request.command);
+        result.await.map_err(|error| Refusal {
+            is_outcome_unknown: error == ProposeError::UnknownOutcome,
+            used_process_id: match error {
+                ProposeError::ProcessIdTooLow { process_id } => Some(process_id),
+                _ => None,
+            },
+            ..Refusal::new(error)
+        })
+    }
+
     async fn propose_command(
         &self,
         request_id: Option<RequestId>,

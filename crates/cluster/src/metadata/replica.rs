@@ -231,6 +231,7 @@ impl ReplicaHost {
             inspected_term: 0.into(),
             is_raising_version: false.into(),
             unrecorded_deletion_version,
+            removal_lock: Default::default(),
         })
     }
 

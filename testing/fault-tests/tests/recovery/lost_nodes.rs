@@ -80,6 +80,50 @@ fn corrupt_waiting_replica_does_not_permit_a_removal() {
     }
 }
 
+/// `disable_replica` runs on a stopped host, whose replica must not open after the reboot.
+fn check_refusal_beside_unopened_replica<T>(disable_replica: impl AsyncFn(&Host) -> T) {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        let node_id = hosts[2].get_node_id();
+        let copy = (hosts[0].machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        sleep(GUARANTEE_TIMEOUT).await;
+        hosts[0].machine.cut_power();
+        let guard = disable_replica(&hosts[0]).await;
+        hosts[0].restart_process();
+        reboot_cluster(&cluster, &hosts[..2]).await;
+        let mut waits = fetch_waits(&hosts[1]).await.into_iter();
+        let wait = waits.find(|wait| wait.awaited_peer_id == Some(node_id));
+        let remedy = wait.unwrap().remedy;
+        assert_recovery_is_required(&hosts[1], node_id, remedy, "has no intact majority").await;
+        drop((copy, guard));
+        hosts[2].restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn loading_replica_does_not_permit_a_removal() {
+    check_refusal_beside_unopened_replica(async |host| {
+        (host.machine.get_failpoints()).hold_failpoint("transfer.open_replica")
+    });
+}
+
+#[test]
+fn replica_without_files_does_not_permit_a_removal() {
+    check_refusal_beside_unopened_replica(async |host| {
+        let runtime = host.machine.restart_process();
+        for path in host.machine.get_disk().list_files("replicas") {
+            runtime.get_disk().remove_file(&path).await.unwrap();
+            (runtime
+                .get_disk()
+                .sync_directory(path.parent().unwrap())
+                .await)
+                .unwrap();
+        }
+    });
+}
+
 #[test]
 fn corrupt_waiting_replica_does_not_permit_a_rejoin() {
     run_seeds(async |simulation| {

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use futures::future::join_all;
 use liveshard_fault_tests::{Host, TestCluster, Workload};
 use liveshard_model::*;
 use liveshard_simulator::run_simulation;
@@ -142,5 +143,74 @@ fn stale_node_describes_no_outdated_parameter() {
             drop(failpoint);
         };
         assert_eq!(tokio::join!(descriptions, release_map).0, Ok([5, 5]));
+    });
+}
+
+#[test]
+fn concurrent_removals_leave_no_node_majority_with_outdated_parameters() {
+    check_description_after_removals(12);
+}
+
+#[test]
+fn tie_after_a_removal_acknowledges_no_parameter_update() {
+    check_description_after_removals(11);
+}
+
+/// Removes five nodes while a split separates the five voters from all other nodes.
+fn check_description_after_removals(host_count: usize) {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, host_count).await;
+        // A node counts toward the node majority while it has a replica.
+        Workload::create_collection(&cluster, "everywhere", 1, host_count as u32).await;
+        cluster.wait_for_convergence().await;
+        let group = cluster.load_latest_map().metadata_group.clone();
+        let is_voter = |host: &Host| group.find_member(host.get_node_id()).is_some();
+        let (voters, stale_hosts): (Vec<_>, Vec<_>) =
+            cluster.list_hosts().into_iter().partition(is_voter);
+        let mut collection_count = 0;
+        let (name, holder) = loop {
+            collection_count += 1;
+            let name: &str = format!("products{collection_count}").leak();
+            Workload::create_collection(&cluster, name, 1, 1).await;
+            let holder = cluster.list_first_shard_hosts(name).remove(0);
+            if !is_voter(&holder) {
+                break (name, holder);
+            }
+        };
+        cluster.wait_for_convergence().await;
+
+        // Each removal passes its check before the split, and commits after it.
+        for voter in &voters {
+            voter.machine.get_disk().set_sync_latency_ms(300..=300);
+        }
+        let removed_hosts = stale_hosts
+            .iter()
+            .filter(|host| host.index != holder.index)
+            .take(5);
+        let removals = join_all(removed_hosts.map(|host| {
+            let node_id = host.get_node_id();
+            voters[0].run_request(async move |node| node.remove_node(node_id, true).await)
+        }));
+        let split_network = async {
+            sleep(Duration::from_millis(150)).await;
+            (simulation.get_network()).isolate_nodes(stale_hosts.iter().map(|host| &host.machine));
+        };
+        assert!(
+            tokio::join!(removals, split_network)
+                .0
+                .iter()
+                .any(Result::is_ok)
+        );
+        sleep(Duration::from_secs(10)).await;
+
+        let update = UpdateCollection {
+            replication_factor: Some(2),
+            tuning_patch: Payload::default(),
+        };
+        let update = voters[0].run_request(async |node| node.update_collection(name, update).await);
+        let is_acknowledged = update.await.is_ok();
+        let config = holder.run_request(async |node| node.get_collection_config(name).await);
+        let replication_factor = config.await.unwrap().replication_factor;
+        assert!(!is_acknowledged || replication_factor == 2);
     });
 }
