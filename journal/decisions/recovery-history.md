@@ -35,6 +35,13 @@ with the maps of all nodes, and still gives up its id on such a conflict.
 version only on an old disk: it takes a member's compatible map, and otherwise rejoins. Any other node rejoins only if the metadata
 quorum confirms a version that the node cannot reach.
 
+**An undetected fork.** With `--assume-current-disk`, an only voter can pass its former WAL position and restart, so that no peer
+rejects it. Its peer then adopted a map in which the id of one collection meant another. The map store now refuses such a map, and
+the peer compares the ids after each reconnection, since commands can apply to both forks. On a conflict it rejoins, and keeps its files.
+
+**The rejoin.** A forked map may have the address of no current member. So a rejoining node also joins through any member of its former
+cluster that probes it. Storing the addresses of earlier probes would miss a fork that a member connection reveals first.
+
 ## Rejected by reasoning
 
 | Option | Why |
@@ -54,7 +61,7 @@ leader. A leader that is the only voter in its own log now ignores an append of 
 
 - Ids stay below 2^53 for at least 140 recoveries, as before. A hello holds about 400 recovery ids.
 - At cluster version 3, a late node no longer follows a skip if all voters were replaced and no peer has a known address.
-- The comparison of forks needs both maps. If the voter's fork has the higher version, a peer can adopt it before the comparison.
+- A peer keeps its id for about 10 s after it reconnects to a fork that has reused an id. An undetected fork that reuses none stays undetected.
 
 ## Tests
 

@@ -1,7 +1,7 @@
 //! Handles a committed command that fails on this node's map. That map and the sender's then have one
 //! version with two contents (G8). See `journal/decisions/recovery-history.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use itertools::Itertools;
 use liveshard_model::{GlobalShardId, MapVersion, NodeId, ReplicaId};
@@ -13,6 +13,8 @@ use crate::{
     Cluster, Membership, distribution::fetch_update, map_store::MapUpdate,
     metadata::METADATA_TIMEOUT,
 };
+
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether a node that has acted on `map` can continue with `other_map`: both have the same metadata
 /// group, and no id means two things.
@@ -31,6 +33,14 @@ pub(crate) fn are_forks_compatible(map: &ShardMap, other_map: &ShardMap) -> bool
         })
         && (collect_replica_owners(map).iter())
             .all(|(id, owner)| other_owners.get(id).is_none_or(|other| other == owner))
+}
+
+/// Whether both maps have the same nodes and only metadata voter, and give one id to two objects.
+pub(crate) fn has_reused_id(map: &ShardMap, other_map: &ShardMap) -> bool {
+    map.metadata_group.iter_members().count() == 1
+        && map.metadata_group == other_map.metadata_group
+        && map.nodes.keys().eq(other_map.nodes.keys())
+        && !are_forks_compatible(map, other_map)
 }
 
 fn collect_replica_owners(map: &ShardMap) -> BTreeMap<ReplicaId, (GlobalShardId, NodeId)> {
@@ -64,7 +74,65 @@ impl Cluster {
                 }
             }
         };
-        tokio::join!(resolve_commands, self.monitor_forked_log());
+        tokio::join!(
+            resolve_commands,
+            self.monitor_forked_log(),
+            self.monitor_reused_ids()
+        );
+    }
+
+    /// Compares the map with that of the only metadata voter after each reconnection. An old disk that
+    /// was assumed to be current can pass its former WAL position, and is then never rejected.
+    async fn monitor_reused_ids(&self) {
+        let Membership {
+            store, transport, ..
+        } = &*self.membership;
+        let mut verified_connection = None;
+        loop {
+            sleep(COMPARISON_INTERVAL).await;
+            let voter = (store
+                .load_received_map()
+                .metadata_group
+                .iter_members()
+                .exactly_one())
+            .ok();
+            let Some(voter_id) = voter.map(|voter| voter.node_id) else {
+                continue;
+            };
+            let connection = Some((
+                voter_id,
+                transport.get_peer_status(voter_id).connection_generation,
+            ));
+            if voter_id == self.get_node_id() || connection == verified_connection {
+                continue;
+            }
+            match self.confirm_reused_id(voter_id).await {
+                Some(false) => verified_connection = connection,
+                Some(true) => {
+                    // Meanwhile, a voter whose old disk is detectable is rejected.
+                    sleep(METADATA_TIMEOUT).await;
+                    if self.confirm_reused_id(voter_id).await == Some(true) {
+                        tracing::error!(
+                            "the metadata voter has reused an id of this node's shard map"
+                        );
+                        return self.client.replication.mark_as_rolled_back();
+                    }
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Returns `None` unless the voter confirms a version.
+    async fn confirm_reused_id(&self, voter_id: NodeId) -> Option<bool> {
+        self.client.read_version().await.ok()?;
+        match fetch_update(&self.membership.transport, voter_id, MapVersion(0)).await? {
+            MapUpdate::Snapshot(voter_map) => Some(has_reused_id(
+                &self.membership.store.load_received_map(),
+                &voter_map,
+            )),
+            MapUpdate::Commands { .. } => None,
+        }
     }
 
     /// Returns whether this node can keep its id.

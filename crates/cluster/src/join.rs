@@ -84,8 +84,11 @@ impl Joiner {
 
     pub fn answer_probe(&self, Probe(sender): Probe) -> ProbeResponse {
         let mut member_addresses = self.member_addresses.lock();
-        // A node that cannot found a cluster joins only the one that the operator has named.
-        if self.is_founder_candidate() || self.options.join_addresses.is_empty() {
+        // A forked or outdated map of the predecessor may have had the address of no current member.
+        let is_former_peer = (self.intent.predecessor.as_ref().zip(sender.as_ref()))
+            .is_some_and(|(predecessor, sender)| predecessor.cluster_id == sender.cluster_id);
+        // Any other node that cannot found a cluster joins only the one that the operator has named.
+        if is_former_peer || self.is_founder_candidate() || self.options.join_addresses.is_empty() {
             member_addresses.extend(sender.map(|sender| sender.peer_address));
         }
         if member_addresses.is_empty() {

@@ -22,7 +22,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Cluster, map_forks::read_ignored_peers};
+use crate::{Cluster, inapplicable_commands::has_reused_id, map_forks::read_ignored_peers};
 
 /// A node that is further behind receives the whole map.
 const HISTORY_LENGTH: usize = 256;
@@ -146,6 +146,11 @@ impl MapStore {
                 if snapshot.version > known_version
                     && (snapshot.recovery_history).descends_from(&map.recovery_history) =>
             {
+                // A replica would serve its files as those of another collection.
+                if has_reused_id(&map, &snapshot) {
+                    self.failed_base_version.send_replace(known_version);
+                    return;
+                }
                 history.clear();
                 map = snapshot;
             }

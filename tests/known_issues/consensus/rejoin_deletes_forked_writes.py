@@ -32,7 +32,7 @@ def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
     founder.restore_image()
     time.sleep(3)
     split_network([founder], cluster.nodes[1:])
-    founder.start_process("--bootstrap")
+    founder.start_process()
     wait_until(
         lambda: founder.try_upsert_ids("items", range(1000, 1007), 2, wait=True),
         30,
@@ -44,7 +44,7 @@ def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
 
     def has_released_old_files() -> bool:
         if not founder.is_running():
-            founder.start_process("--bootstrap")
+            founder.start_process()
         old_paths = [directory / "replicas" / replica_id, directory / "outdated"]
         return peer.is_cluster_healthy() and not any(path.exists() for path in old_paths)
 

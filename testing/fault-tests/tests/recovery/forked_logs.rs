@@ -84,7 +84,57 @@ fn voter_that_has_reused_a_collection_id_gives_up_its_node_id() {
 }
 
 #[test]
+fn one_node_gives_up_its_id_if_an_undetected_fork_has_reused_a_collection_id() {
+    // A process sends the commands since its start, and otherwise its whole map.
+    for change_counts in [[10, 0], [0, 10], [0, 0]] {
+        run_seeds(async |simulation| {
+            let (cluster, [voter, peer]) = roll_back_voter(&simulation, async |cluster| {
+                let workload = Workload::create_collection(cluster, "lost", 2, 1).await;
+                workload.load_static_points(STATIC_POINT_COUNT).await;
+            })
+            .await;
+            let node_ids = Vec::from_iter(voter.load_map().unwrap().nodes.keys().copied());
+            let change_map = async |change_count| {
+                for _ in 0..change_count {
+                    cluster.set_replication_factor(NAME, 1).await;
+                }
+                sleep(2 * GUARANTEE_TIMEOUT).await;
+            };
+            // These writes take the WAL past the position that the peer has recorded.
+            let workload = Workload::create_collection(&cluster, "forked", 2, 1).await;
+            for _ in 0..20 {
+                workload.load_static_points(10).await;
+            }
+            change_map(change_counts[0]).await;
+            voter.restart_process();
+            change_map(change_counts[1]).await;
+            peer.restart_process();
+            sleep(RECOVERY_TIMEOUT).await;
+            let has_old_id =
+                |host: &&Host| host.find_node_id().is_some_and(|id| node_ids.contains(&id));
+            assert_eq!([&voter, &peer].into_iter().filter(has_old_id).count(), 1);
+            let disk = peer.machine.get_disk();
+            let has_files = |directory| !disk.list_files(directory).is_empty();
+            assert!(
+                ["replicas", "outdated", "orphaned"]
+                    .into_iter()
+                    .any(has_files)
+            );
+        });
+    }
+}
+
+#[test]
 fn forked_founder_rejoins_after_an_inapplicable_command() {
+    check_rejoin_of_forked_founder(true);
+}
+
+#[test]
+fn forked_founder_rejoins_without_bootstrap_and_other_join_addresses() {
+    check_rejoin_of_forked_founder(false);
+}
+
+fn check_rejoin_of_forked_founder(has_bootstrap: bool) {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 1).await;
         load_collection(&cluster, 1).await;
@@ -101,7 +151,10 @@ fn forked_founder_rejoins_after_an_inapplicable_command() {
         let peer_ids = list_peer_ids();
 
         simulation.get_network().isolate_nodes([&founder.machine]);
-        founder.update_options(|options| options.cluster.join_addresses.truncate(1));
+        founder.update_options(|options| {
+            options.cluster.join_addresses.truncate(1);
+            options.cluster.bootstrap = has_bootstrap;
+        });
         reboot_from_image(&founder, &image);
         wait_until(RECOVERY_TIMEOUT, || founder.is_ready()).await;
         let deletion = founder.run_request(async |node| node.delete_collection(NAME, false).await);
