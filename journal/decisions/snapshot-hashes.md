@@ -11,7 +11,7 @@ successive fixes inferred that from replica ids and log positions, and the infer
 
 ## Options
 
-Only the last two were built, and none was timed.
+Only the chosen ones were built, and none was timed.
 
 | Option | Result |
 | --- | --- |
@@ -20,7 +20,13 @@ Only the last two were built, and none was timed.
 | Accept a subset of the live files | A lost deletion passes, because the snapshot merely lacks that file. Merges also replace small files. |
 | Keep the latest hashes only | Frequent snapshots would displace the hash of an existing backup. |
 | Keep each hash while its snapshot or backup exists | Chosen. |
-| Compare the id of the last request | Chosen for snapshots without a hash. |
+| Compare the id of the last request | Chosen for snapshots without a hash, but insufficient alone: one write and one checkpoint made a shard refuse what 0.3.0 accepted. |
+| Require identical files of points | Built and removed. Any write defeats it. |
+| Keep the rule of 0.3.0 for snapshots without a hash | It returns 200 on old disks. |
+| Accept every point whose version is later than the snapshot | A payload update or a vector update copies the rest of a point, and so hides a lost write. |
+| Take an equal record at an equal index as proof of the log before it | Built, and wrong. A client that repeats one write, such as a heartbeat, hid a lost insertion. With a lost deletion and a later vector update, 3 of 122 random histories on real processes returned 200. |
+| Keep the sessions that an upgrade ends | Chosen. |
+| Compare all points by their records | Chosen, for states that no lost write explains. |
 
 ## Decision
 
@@ -31,14 +37,35 @@ hash, so the proof reads no manifest, and a stalled seed no longer waits 120 s f
 Every 5 minutes, a leader with more than 256 names lists the map's snapshots and the store's backups, and removes all but the
 latest 256 deleted names. Those stay for downloaded archives. By its encoding, each name adds 70 to 105 bytes to every manifest.
 
-An earlier snapshot contains the deduplication table, and so the id and the index of its last request. That id contains a process
-id, which old disks do not repeat. A replica looks for it in its log and in its checkpoint's table. Identical files of points
-also suffice. The request for a proof stores nothing, so it is sent to upgraded peers in cluster version 3 too.
+A restored group starts with the hash of its source.
 
-**Tests.** `snapshots/history.rs`, `only_replica_that_reuses_the_log_id_of_its_backup_refuses_the_restore`.
+### Snapshots without a hash
+
+1. **The holder.** A published snapshot is read from the disk of the replica that wrote it. If that replica is still a voter, its disk is not older.
+2. **The last request.** The deduplication table has its id and index. The id contains a process id, which old disks do not repeat.
+3. **A running member.** If one process has a session in both tables, and a request after the snapshot's index, its node had no old disk and
+   would have rejected those of the others. The shard must keep a majority of the snapshot's voters, which excludes a lossy recovery.
+4. **The records.** Each change of a point appends a payload record, and all replicas assign the same sequences. So each live record whose
+   sequence the snapshot had allocated must be the same there: same point, version, length and checksum. Two sums of hashes compare
+   them, with bitmaps and one point file in memory. Each other point of the snapshot must still exist with the same payload, and only a
+   schema's only vector may differ. New points count only if the snapshot has one record per point, and so no deletion.
+
+The restart for an upgrade replaces a node's session, and with it the evidence for 2 and 3. So a replica keeps the last request of the first
+two sessions that it sees replaced for each node: in memory at cluster version 3, and in its checkpoints from version 4.
+
+Upgraded replicas answer a request for the hash and for 1 to 3. A peer of 0.3.0 is not asked, and any failure counts as no proof. The
+coordinator then captures the shard, with requests that 0.3.0 serves, and checks 2 to 4 itself. At first it refused the restore if all
+replicas ran 0.3.0.
+
+**Tests.** `snapshots/history.rs`, `removals/upgrade_refuses_seeding.py`, `only_replica_that_reuses_the_log_id_of_its_backup_refuses_the_restore`.
 
 ## Cost
 
-A capture commits one entry per shard. A snapshot without a hash is refused once the coordinator of its last write has written to
-the shard again and all replicas have purged that entry. A comparison of every point could prove more of those, and was not built.
-A restored shard starts without hashes, so after a write and a checkpoint it refuses the snapshot from which it was restored.
+A capture commits one entry per shard. A comparison of records forces a checkpoint, and reads the point files and footers of both sides.
+
+## What remains
+
+- Without 1 to 3, a shard refuses a backup after a deletion or a change of a payload, and after an insertion if it had any overwrite before.
+  An old disk that lost a write can have the same files, and 0.3.0 accepted both states. This affects a backup from before the last
+  restart on 0.3.0, and a shard whose writes were coordinated only by nodes without a replica.
+- The third proof relies on G8, so `--assume-current-disk` on a majority of old disks defeats it.

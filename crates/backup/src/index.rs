@@ -75,6 +75,11 @@ impl SnapshotIndex {
         INDEX_FORMAT.encode_extensible_value(self)
     }
 
+    pub fn require_manifest_file(&self, shard_id: ShardId) -> Result<&FileDescriptor> {
+        (self.manifests.get(&shard_id))
+            .ok_or_else(|| Error::NotFound(format!("The snapshot has no shard {shard_id}")))
+    }
+
     pub fn get_codebook_hashes(&self) -> BTreeMap<VectorName, ContentHash> {
         (self.codebooks.iter())
             .map(|(name, codebook)| (name.clone(), codebook.hash))

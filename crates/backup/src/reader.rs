@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use liveshard_model::{ByteStream, Error, Result, ShardId};
 use liveshard_runtime::Runtime;
-use liveshard_storage::{FileDescriptor, Manifest};
+use liveshard_storage::{CheckpointReader, FileDescriptor, Manifest};
 use liveshard_transfer::{ChunkSource, stream_chunks};
 
 use crate::{SnapshotIndex, index::verify_hash, list_files};
@@ -71,11 +72,29 @@ impl SnapshotReader {
     }
 
     pub async fn read_manifest(&self, shard_id: ShardId) -> Result<Manifest> {
-        let file = self.index.manifests.get(&shard_id);
-        let file =
-            file.ok_or_else(|| Error::NotFound(format!("The snapshot has no shard {shard_id}")))?;
+        let file = self.index.require_manifest_file(shard_id)?;
         let chunks: Vec<_> = self.stream_file(shard_id, file).try_collect().await?;
         self.index.decode_manifest(&chunks.concat())
+    }
+
+    pub async fn open_checkpoint(&self, shard_id: ShardId) -> Result<CheckpointReader> {
+        let manifest = self.read_manifest(shard_id).await?;
+        let (runtime, source) = (self.runtime.clone(), self.sources[&shard_id].clone());
+        let read_suffix = move |file: &FileDescriptor, offset: u64| {
+            let first_index = (offset / u64::from(file.chunk_bytes)) as usize;
+            let skipped_bytes = (offset % u64::from(file.chunk_bytes)) as usize;
+            let chunks = stream_chunks(&runtime, &source, file, first_index).try_collect();
+            let join_chunks = move |chunks: Vec<Bytes>| {
+                let content = Bytes::from(chunks.concat());
+                content.slice(skipped_bytes.min(content.len())..)
+            };
+            chunks.map_ok(join_chunks).boxed()
+        };
+        Ok(CheckpointReader {
+            runtime: self.runtime.clone(),
+            manifest,
+            read_suffix: Box::new(read_suffix),
+        })
     }
 
     async fn verify_file(&self, shard_id: ShardId, file: &FileDescriptor) -> Result<()> {

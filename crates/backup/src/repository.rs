@@ -392,6 +392,16 @@ impl SnapshotSources for Repository {
         Ok((index.get_codebook_hashes(), index.config.shard_count))
     }
 
+    fn get_manifest_hash(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+    ) -> Result<ContentHash> {
+        Ok(SnapshotIndex::from_bytes(&contents.index)?
+            .require_manifest_file(shard_id)?
+            .hash)
+    }
+
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId> {
         Ok(SnapshotIndex::from_bytes(&contents.index)?.collection_id)
     }

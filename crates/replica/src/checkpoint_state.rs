@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use liveshard_model::{MapVersion, Tagged};
+use liveshard_model::{ContentHash, MapVersion, Tagged};
 use liveshard_runtime::FileFormat;
 use liveshard_storage::Manifest;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub(crate) struct CheckpointState {
 #[serde(default)]
 pub(crate) struct TaggedShardFields {
     pub snapshot_hashes: SnapshotHashes,
+    /// The hash of the manifest from which the group was restored.
+    pub source_hash: Option<ContentHash>,
 }
 
 impl CheckpointState {

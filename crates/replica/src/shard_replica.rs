@@ -14,7 +14,8 @@ use liveshard_model::{
     ContentHash, Error, GlobalShardId, MapVersion, RestoreId, Result, VectorSchema,
 };
 use liveshard_replication::{
-    Group, InitialState, LogId, Member, ProposeError, Replication, RequestId, get_checkpoint_log_id,
+    Group, InitialState, LogId, Member, ProposeError, Replication, RequestId,
+    get_checkpoint_log_id, is_state_continued,
 };
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Collection, Replica, Shard};
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 
 use crate::{
     ShardResponse,
-    checkpoint_state::CheckpointState,
+    checkpoint_state::{CheckpointState, TaggedShardFields},
     input_check::check_command_inputs,
     restore_state::RestoreState,
     state_machine::{ShardState, ShardStateMachine},
@@ -84,6 +85,7 @@ pub(crate) async fn load_state(
             .into(),
         restore_state: checkpoint_state.restore_state.into(),
         snapshot_hashes: checkpoint_state.tagged_fields.snapshot_hashes.into(),
+        source_hash: checkpoint_state.tagged_fields.source_hash,
         version_offset,
     };
     Ok((Arc::new(state), checkpoint_state.replication_state))
@@ -101,8 +103,17 @@ impl ShardReplica {
     }
 
     /// Converts the manifest of a snapshot into the first checkpoint of a restored founder.
-    pub fn to_founding_manifest(manifest: Manifest, continues_versions: bool) -> Manifest {
+    /// `source_hash` is that of the snapshot's manifest file, and requires cluster version 4.
+    pub fn to_founding_manifest(
+        manifest: Manifest,
+        continues_versions: bool,
+        source_hash: Option<ContentHash>,
+    ) -> Manifest {
         let state = CheckpointState {
+            tagged_fields: TaggedShardFields {
+                source_hash,
+                ..Default::default()
+            },
             restore_state: RestoreState::Written,
             version_offset: continues_versions.then_some(0),
             ..CheckpointState::default()
@@ -189,9 +200,10 @@ impl ShardReplica {
         }
     }
 
-    /// Whether the log has recorded a snapshot with `manifest_hash`, and so has all its writes.
+    /// Whether the shard was restored from, or has logged, a snapshot with `manifest_hash`.
     pub fn has_snapshot_hash(&self, manifest_hash: ContentHash) -> bool {
-        (self.state.snapshot_hashes.lock().iter()).any(|&(_, hash)| hash == manifest_hash)
+        self.state.source_hash == Some(manifest_hash)
+            || (self.state.snapshot_hashes.lock().iter()).any(|&(_, hash)| hash == manifest_hash)
     }
 
     /// Returns the snapshots and backups whose hashes are recorded.
@@ -200,25 +212,35 @@ impl ShardReplica {
         hashes.iter().map(|(name, _)| name.clone()).collect()
     }
 
-    /// Whether the files or the log prove that this replica has all writes of the checkpoint `manifest`.
-    pub async fn is_descendant_of(&self, manifest: &Manifest) -> Result<bool> {
-        let checkpoint = self.get_store().get_checkpoint();
-        if checkpoint.get_manifest().has_same_points(manifest) {
+    /// Whether the log or the checkpoint's table of requests proves that this replica has all writes of
+    /// the checkpoint `earlier`.
+    pub async fn is_descendant_of(&self, earlier: &Manifest) -> Result<bool> {
+        if Self::is_continuation(self.get_store().get_checkpoint().get_manifest(), earlier)? {
             return Ok(true);
         }
-        let own_state =
-            CheckpointState::from_manifest(checkpoint.get_manifest())?.replication_state;
-        drop(checkpoint);
-        let has_last_request = match CheckpointState::from_manifest(manifest)?.replication_state {
-            Some(state) => {
-                self.group
-                    .has_last_request(own_state.as_deref(), &state)
-                    .await?
-            }
-            None => None,
+        match CheckpointState::from_manifest(earlier)?.replication_state {
+            Some(state) => Ok(self.group.continues_state(&state).await?),
+            None => Ok(false),
+        }
+    }
+
+    /// Whether the table of requests in `manifest` proves that it has all writes of `earlier`.
+    pub fn is_continuation(manifest: &Manifest, earlier: &Manifest) -> Result<bool> {
+        let decode_state = |manifest| {
+            CheckpointState::from_manifest(manifest).map(|state| state.replication_state)
         };
-        // A group without requests has points only if it was restored.
-        Ok(has_last_request.unwrap_or(manifest.get_point_count() == 0))
+        match decode_state(manifest)?.zip(decode_state(earlier)?) {
+            Some((state, earlier_state)) => Ok(is_state_continued(&state, &earlier_state)?),
+            None => Ok(false),
+        }
+    }
+
+    /// Whether this replica is among the voters of the checkpoint `manifest`.
+    pub fn is_voter_in(&self, manifest: &Manifest) -> Result<bool> {
+        match CheckpointState::from_manifest(manifest)?.replication_state {
+            Some(state) => Ok(self.group.is_voter_in(&state)?),
+            None => Ok(false),
+        }
     }
 
     /// Proposes a serialized `ShardCommand`, and returns its point version and its response.

@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use liveshard_model::{Error, MapVersion, Tagged};
+use liveshard_model::{ContentHash, Error, MapVersion, Tagged};
 use liveshard_replication::StateMachine;
 use liveshard_storage::{ReplicaStore, ShardWrite, WriteOutcome};
 use parking_lot::Mutex;
@@ -33,6 +33,7 @@ pub(crate) struct ShardState {
     pub restore_state: Mutex<RestoreState>,
     pub version_offset: Option<u64>,
     pub snapshot_hashes: Mutex<SnapshotHashes>,
+    pub source_hash: Option<ContentHash>,
 }
 
 impl ShardState {
@@ -157,6 +158,7 @@ impl StateMachine for ShardStateMachine {
             version_offset: self.0.version_offset,
             tagged_fields: TaggedShardFields {
                 snapshot_hashes: self.0.snapshot_hashes.lock().clone(),
+                source_hash: self.0.source_hash,
             },
         };
         let checkpoint = self.0.store.start_checkpoint(index, state.to_bytes());

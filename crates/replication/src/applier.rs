@@ -10,7 +10,7 @@ use liveshard_wal::WalError;
 use crate::{
     Applied, Group, ProposeError, StateMachine,
     byte_budget::Reservation,
-    checkpoint::{REPLICATION_STATE_FORMAT, ReplicationState, read_entries},
+    checkpoint::{ReplicationState, read_entries},
     deduplication::decode_command,
 };
 
@@ -34,6 +34,7 @@ impl Applier {
         state: ReplicationState,
         is_metadata_group: bool,
     ) -> Self {
+        *group.0.ended_sessions.lock() = state.ended_sessions.clone();
         group.0.driver.lock().apply_progress = state_machine.get_progress_counter();
         Self {
             group,
@@ -164,6 +165,12 @@ impl Applier {
         let response = self.state_machine.apply_command(index, command).await?;
         let applied = Applied { index, response };
         if let Some(id) = request_id {
+            if !self.is_metadata_group
+                && let Some(request) = self.state.deduplication.find_replaced_request(id)
+            {
+                self.state.ended_sessions.add_session(request);
+                *self.group.0.ended_sessions.lock() = self.state.ended_sessions.clone();
+            }
             self.state.deduplication.record_outcome(id, applied.clone());
         }
         Ok(Ok(applied))
@@ -171,7 +178,9 @@ impl Applier {
 
     fn start_checkpoint(&mut self) {
         let index = self.state.applied_id.index;
-        let replication_state = REPLICATION_STATE_FORMAT.encode_value(&self.state);
+        let replication_state = self
+            .state
+            .to_bytes(self.group.0.context.runtime.get_cluster_version());
         let checkpoint = self
             .state_machine
             .start_checkpoint(index, replication_state);

@@ -3,7 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::ReplicaId;
+use liveshard_model::{ClusterVersion, ReplicaId, Tagged};
 use liveshard_raft::{
     Configuration, Entry, HardState, Log, LogId, LoggedConfiguration, MAX_APPEND_BYTES, Member,
     Payload,
@@ -13,13 +13,14 @@ use liveshard_wal::{LogPosition, Wal, WalError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    StartError, context::Context, deduplication::DeduplicationTable,
+    StartError, ancestry::EndedSessions, context::Context, deduplication::DeduplicationTable,
     restrictions::StoredRestrictions,
 };
 
+/// Version 2 appends the ended sessions, and is written only if there are any.
 pub(crate) const REPLICATION_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSREPLS",
-    version: 1,
+    version: 2,
 };
 /// Version 2 appends the restrictions, and is written only while there are any.
 const HARD_STATE_FORMAT: FileFormat = FileFormat {
@@ -47,9 +48,10 @@ impl InitialState {
                     configuration: Arc::new(Configuration::from_voters(voters)),
                 },
                 deduplication: DeduplicationTable::default(),
+                ended_sessions: EndedSessions::default(),
             }),
             Self::Checkpoint { replication_state } => {
-                REPLICATION_STATE_FORMAT.decode_value(&replication_state)
+                ReplicationState::from_bytes(&replication_state)
             }
         }
     }
@@ -62,6 +64,28 @@ pub(crate) struct ReplicationState {
     pub term: u64,
     pub configuration: LoggedConfiguration,
     pub deduplication: DeduplicationTable,
+    /// Stored from cluster version 4.
+    #[serde(skip)]
+    pub ended_sessions: EndedSessions,
+}
+
+impl ReplicationState {
+    pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
+        REPLICATION_STATE_FORMAT.decode_by_version(bytes, |version, body| {
+            let (mut state, suffix) = postcard::take_from_bytes::<Self>(body)?;
+            if version >= 2 {
+                Tagged(state.ended_sessions) = postcard::from_bytes(suffix)?;
+            }
+            Ok(state)
+        })
+    }
+
+    pub fn to_bytes(&self, cluster_version: ClusterVersion) -> Bytes {
+        match cluster_version < ClusterVersion::V4 || self.ended_sessions.is_empty() {
+            true => REPLICATION_STATE_FORMAT.with_version(1).encode_value(self),
+            false => REPLICATION_STATE_FORMAT.encode_value(&(self, Tagged(&self.ended_sessions))),
+        }
+    }
 }
 
 /// Returns the last entry that the checkpoint with `replication_state` covers.

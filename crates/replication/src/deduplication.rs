@@ -27,10 +27,10 @@ pub struct RequestId {
 }
 
 /// A request with the index at which a group applied it. It sorts by that index.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct AppliedRequest {
     pub index: u64,
-    node_id: NodeId,
+    pub node_id: NodeId,
     process_id: u64,
     sequence: u64,
 }
@@ -136,6 +136,20 @@ impl DeduplicationTable {
                 sequence,
             })
         })
+    }
+
+    pub fn has_process_of(&self, request: AppliedRequest) -> bool {
+        (self.0.get(&request.node_id))
+            .is_some_and(|session| session.process_id == request.process_id)
+    }
+
+    /// Returns the last request of the session that `record_outcome` would replace for `id`.
+    pub fn find_replaced_request(&self, id: RequestId) -> Option<AppliedRequest> {
+        (self.0.get(&id.node_id)).filter(|session| session.process_id != id.process_id)?;
+        (self
+            .iter_requests()
+            .filter(|request| request.node_id == id.node_id))
+        .max()
     }
 
     /// Returns the outcome of a request that must not be applied.

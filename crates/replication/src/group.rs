@@ -19,7 +19,8 @@ use tokio::{
 
 use crate::{
     Applied, BarrierError, GroupProgress, GroupStatus, HandoverError, OverloadCause, ProposeError,
-    RequestId, context::Context, deduplication::encode_command, driver::Driver,
+    RequestId, ancestry::EndedSessions, context::Context, deduplication::encode_command,
+    driver::Driver,
 };
 
 /// How often a waiting operation rechecks a condition that [`GroupStatus`] does not show.
@@ -46,6 +47,8 @@ pub(crate) struct SharedGroup {
     pub apply_progressed: Notify,
     pub apply_work_available: Notify,
     pub checkpoint_ended: Notify,
+    /// A copy of the applier's value.
+    pub ended_sessions: Mutex<EndedSessions>,
 }
 
 impl Group {
@@ -60,6 +63,7 @@ impl Group {
             apply_progressed: Notify::new(),
             apply_work_available: Notify::new(),
             checkpoint_ended: Notify::new(),
+            ended_sessions: Mutex::default(),
         }))
     }
 

@@ -34,6 +34,7 @@ mod truncation;
 mod unapplied_commands;
 mod watermarks;
 
+pub use ancestry::is_state_continued;
 pub use checkpoint::{InitialState, get_checkpoint_log_id, remove_restrictions};
 pub use context::ReplicationOptions;
 pub use deduplication::{Applied, RequestId, RequestLease};

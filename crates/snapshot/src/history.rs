@@ -1,25 +1,28 @@
 //! Proves that a live shard has applied every write of a snapshot. See `journal/decisions/snapshot-hashes.md`.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use liveshard_backup::SnapshotIndex;
+use liveshard_backup::{Repository, SnapshotIndex};
 use liveshard_model::{
-    ClusterVersion, ContentHash, Error, GlobalShardId, Result, SnapshotId, Tagged,
+    ClusterVersion, ContentHash, Error, GlobalShardId, Result, ShardId, SnapshotId, Tagged,
 };
 use liveshard_replica::{ShardCommand, ShardReplica, SnapshotHashChange};
 use liveshard_routing::{CollectionError, ResolvedCollection};
-use liveshard_shard_map::{Shard, SnapshotContents};
+use liveshard_shard_map::{Collection, FileLocation, Shard, SnapshotContents};
+use liveshard_storage::CheckpointReader;
 use liveshard_transport::{Rpc, TrafficClass};
 use liveshard_write::propose_to_shard;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
+    capture::capture_shards,
+    failover::Failover,
     restore_coordinator::RestoreCoordinator,
     server::{SnapshotServer, wait_for_current_replica},
 };
@@ -95,13 +98,73 @@ async fn commit_change(
     }
 }
 
-/// Whether some replica of `shard` proves that it has applied the writes of `contents`. Fails if
-/// every request fails.
+/// Whether `shard` is proven to have applied the writes of `contents`.
 pub(crate) async fn is_history_proven(
     restores: &RestoreCoordinator,
+    collection: &Collection,
     shard: &Shard,
     contents: &SnapshotContents,
 ) -> Result<bool> {
+    if is_proven_by_replica(restores, shard, contents).await {
+        return Ok(true);
+    }
+    let shard_id = shard.key.shard_id;
+    let earlier = open_checkpoint(&restores.repository, contents, shard_id).await?;
+    let mut failover = Failover::new(&restores.snapshots);
+    loop {
+        match compare_with_capture(restores, &failover, collection, shard_id, &earlier).await {
+            Err(error) if failover.prepare_retry(&restores.snapshots, &error) => {}
+            result => return result,
+        }
+    }
+}
+
+/// Sends only requests that release 0.3.0 serves.
+async fn compare_with_capture(
+    restores: &RestoreCoordinator,
+    failover: &Failover,
+    collection: &Collection,
+    shard_id: ShardId,
+    earlier: &CheckpointReader,
+) -> Result<bool> {
+    let preferred_ids = BTreeMap::from([(shard_id, restores.cluster.get_node_id())]);
+    let capture = capture_shards(
+        &restores.snapshots,
+        failover,
+        collection,
+        Some(shard_id),
+        &preferred_ids,
+    )
+    .await?;
+    let current = capture.reader.open_checkpoint(shard_id).await?;
+    Ok(
+        ShardReplica::is_continuation(&current.manifest, &earlier.manifest)?
+            || current.has_writes_of(earlier).await?,
+    )
+}
+
+async fn open_checkpoint(
+    repository: &Repository,
+    contents: &SnapshotContents,
+    shard_id: ShardId,
+) -> Result<CheckpointReader> {
+    let opening = async {
+        let reader = repository.open_contents(contents).await?;
+        reader.open_checkpoint(shard_id).await
+    };
+    timeout(MANIFEST_TIMEOUT, opening).await.map_err(|_| {
+        Error::Unavailable(format!(
+            "Cannot read the snapshot of shard {shard_id} within {MANIFEST_TIMEOUT:?}"
+        ))
+    })?
+}
+
+/// A replica that fails to answer, such as one of release 0.3.0, proves nothing.
+async fn is_proven_by_replica(
+    restores: &RestoreCoordinator,
+    shard: &Shard,
+    contents: &SnapshotContents,
+) -> bool {
     let request = ProveHistory {
         global_shard_id: shard.key,
         contents: contents.clone(),
@@ -109,19 +172,16 @@ pub(crate) async fn is_history_proven(
     let mut calls = FuturesUnordered::new();
     for node_id in shard.list_node_ids() {
         let version = restores.transport.get_peer_status(node_id).protocol_version;
-        if version.is_none_or(|version| version >= ClusterVersion::V4) {
+        if version.unwrap_or(restores.runtime.get_cluster_version()) >= ClusterVersion::V4 {
             calls.push(restores.repository.call_healthy_holder(node_id, &request));
         }
     }
-    let mut outcome = None;
     while let Some(result) = calls.next().await {
-        match result.flatten() {
-            Ok(true) => return Ok(true),
-            Ok(false) => outcome = Some(Ok(false)),
-            Err(error) => outcome = outcome.or(Some(Err(error))),
+        if result == Ok(Ok(true)) {
+            return true;
         }
     }
-    outcome.unwrap_or(Ok(false))
+    false
 }
 
 pub(crate) async fn prove_history(
@@ -141,19 +201,27 @@ pub(crate) async fn prove_history(
         return Ok(true);
     }
     drop(replica);
-    let read_manifest = async {
-        let reader = server.repository.open_contents(&contents).await?;
-        reader.read_manifest(shard_id).await
-    };
-    let manifest = timeout(MANIFEST_TIMEOUT, read_manifest)
-        .await
-        .map_err(|_| {
-            Error::Unavailable(format!(
-                "Cannot read the snapshot of shard {shard_id} within {MANIFEST_TIMEOUT:?}"
-            ))
-        })??;
+    let manifest = (open_checkpoint(&server.repository, &contents, shard_id).await?).manifest;
     let replica = wait_for_current_replica(&server, global_shard_id).await?;
-    replica.is_descendant_of(&manifest).await
+    // The manifest was read from the disk of the replica that wrote it, so that disk is not older.
+    Ok(
+        (is_captured_locally(&server, &contents, shard_id) && replica.is_voter_in(&manifest)?)
+            || replica.is_descendant_of(&manifest).await?,
+    )
+}
+
+/// Whether this node holds `shard_id` of a published snapshot, which is never an upload.
+fn is_captured_locally(
+    server: &SnapshotServer,
+    contents: &SnapshotContents,
+    shard_id: ShardId,
+) -> bool {
+    let FileLocation::Snapshot { id, holder_ids } = &contents.location else {
+        return false;
+    };
+    holder_ids.get(&shard_id) == Some(&server.cluster.get_node_id())
+        && (server.cluster.load_map().snapshots.get(id))
+            .is_some_and(|snapshot| snapshot.publication.is_some())
 }
 
 pub(crate) async fn run_hash_pruning(server: Arc<SnapshotServer>) {

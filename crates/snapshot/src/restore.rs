@@ -213,7 +213,7 @@ async fn plan_own_shard(
     count_target_points(restores, scope, &collection, &[key.shard_id]).await?;
     let shard = &collection.shards[key.shard_id.0 as usize];
     check_intact_replica(restores, scope, shard).await?;
-    if is_history_proven(restores, shard, contents).await? {
+    if is_history_proven(restores, &collection, shard, contents).await? {
         return Ok(Destination::LiveShard(key));
     }
     (check_emptiness(restores, scope, &collection, &[key.shard_id]).await).map_err(|error| match error {

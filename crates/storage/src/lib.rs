@@ -39,8 +39,8 @@ mod working_memory;
 mod write;
 
 pub use checkpoint::{
-    Checkpoint, DECODED_SIZE_FACTOR, ImportMemory, MANIFEST_FILE_NAME, Manifest, prepare_import,
-    validate_import,
+    Checkpoint, CheckpointReader, DECODED_SIZE_FACTOR, ImportMemory, MANIFEST_FILE_NAME, Manifest,
+    prepare_import, validate_import,
 };
 pub use codebook_store::{CodebookStore, StoredCodebook};
 pub use context::{SpaceClaim, StorageContext};

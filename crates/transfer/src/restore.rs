@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{Error, ReplicaId, Result, ShardId};
+use liveshard_model::{ClusterVersion, Error, ReplicaId, Result, ShardId};
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, Runtime, SpacePurpose};
 use liveshard_shard_map::{FileLocation, Restore, Shard, SnapshotCommand};
@@ -111,7 +111,12 @@ impl RestoreInstaller {
         let continues_versions = (self.context.cluster.load_map()).continues_point_versions(self.restore.id)
             // Tests need the groups that a restore below cluster version 3 has founded.
             && !(self.context.runtime.get_failpoints()).is_held("restore.repeat_versions");
-        let manifest = ShardReplica::to_founding_manifest(manifest, continues_versions);
+        let source_hash = (self.context.snapshot_sources)
+            .get_manifest_hash(&self.restore.contents, self.shard_id)?;
+        let source_hash = (self.context.runtime.get_cluster_version() >= ClusterVersion::V4)
+            .then_some(source_hash);
+        let manifest =
+            ShardReplica::to_founding_manifest(manifest, continues_versions, source_hash);
         self.staging.commit_manifest(manifest.to_bytes()).await?;
         self.verify_install().await
     }

@@ -42,6 +42,12 @@ pub trait SnapshotSources: Send + Sync {
         contents: &SnapshotContents,
     ) -> Result<(BTreeMap<VectorName, ContentHash>, u32)>;
 
+    fn get_manifest_hash(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+    ) -> Result<ContentHash>;
+
     /// Returns the collection that `contents` was taken from.
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId>;
 

@@ -134,11 +134,9 @@ impl Manifest {
         self.files.retain(|file| hashes.contains(&file.hash));
     }
 
-    /// Whether both manifests have points, and store them in identical files.
-    pub fn has_same_points(&self, other: &Self) -> bool {
-        self.point_count > 0
-            && self.row_tables.get(&TableKey::Points) == other.row_tables.get(&TableKey::Points)
-            && (self.logs.iter().map(|log| &log.files)).eq(other.logs.iter().map(|log| &log.files))
+    pub(super) fn find_file(&self, hash: ContentHash) -> Result<&FileDescriptor> {
+        (self.files.iter().find(|file| file.hash == hash))
+            .ok_or_else(|| Error::Internal(format!("manifest has no descriptor of file {hash}")))
     }
 
     pub fn get_schema(&self) -> &VectorSchema {

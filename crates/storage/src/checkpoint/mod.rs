@@ -1,5 +1,6 @@
 //! Saves a view to immutable files and loads it again.
 
+mod ancestry;
 mod field_file;
 mod import;
 mod import_memory;
@@ -14,6 +15,7 @@ mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+pub use ancestry::CheckpointReader;
 use bytes::Bytes;
 pub use import::{prepare_import, validate_import};
 pub use import_memory::{DECODED_SIZE_FACTOR, ImportMemory};

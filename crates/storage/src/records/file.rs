@@ -3,7 +3,7 @@
 //! The records start at offset 0 and have no framing, so a vector spans as few pages as possible.
 //! The magic, the format version and the checksum of each record are in a footer.
 
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -40,6 +40,32 @@ fn is_footer_valid(footer: &[FooterEntry], footer_offset: u64) -> bool {
         && footer[1..].iter().all(|entry| entry.sequence_increment > 0)
         && sum_field(|entry| entry.sequence_increment).is_some()
         && sum_field(|entry| entry.length_bytes) == Some(footer_offset)
+}
+
+fn decode_footer(footer_bytes: &[u8], footer_offset: u64) -> io::Result<Vec<FooterEntry>> {
+    let footer: Vec<FooterEntry> = FOOTER_FORMAT.decode_value(footer_bytes)?;
+    match is_footer_valid(&footer, footer_offset) {
+        true => Ok(footer),
+        false => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "the footer does not describe the records",
+        )),
+    }
+}
+
+/// The length in bytes and the checksum of a record.
+pub(crate) type RecordSummary = (u64, u32);
+
+/// Returns the sequence and the summary of each record of a file.
+pub(crate) fn decode_record_summaries(
+    footer_bytes: &[u8],
+    footer_offset: u64,
+) -> io::Result<impl Iterator<Item = (u64, RecordSummary)> + use<>> {
+    let entries = decode_footer(footer_bytes, footer_offset)?.into_iter();
+    Ok(entries.scan(0, |sequence, entry| {
+        *sequence += entry.sequence_increment;
+        Some((*sequence, (entry.length_bytes, entry.checksum)))
+    }))
 }
 
 pub(crate) struct RecordWriter {
@@ -141,13 +167,9 @@ impl RecordFile {
         let handle = runtime.get_disk().open_file(&stored_file.get_path()).await;
         let handle = handle.map_err(|error| stored_file.report_error(error))?;
         let job = move || {
-            let footer: Vec<FooterEntry> = FOOTER_FORMAT
-                .decode_value(&footer_bytes)
-                .map_err(|error| stored_file.report_error(error))?;
             let footer_offset = stored_file.get_descriptor().size_bytes - footer_bytes.len() as u64;
-            if !is_footer_valid(&footer, footer_offset) {
-                return Err(stored_file.report_error("the footer does not describe the records"));
-            }
+            let footer = decode_footer(&footer_bytes, footer_offset)
+                .map_err(|error| stored_file.report_error(error))?;
             let sequences =
                 AscendingList::from_increments(footer.iter().map(|entry| entry.sequence_increment));
             let lengths = footer.iter().map(|entry| entry.length_bytes);

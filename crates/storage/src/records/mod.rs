@@ -10,7 +10,7 @@ mod layout;
 mod log;
 mod reader;
 
-pub(crate) use file::{RecordFile, RecordWriter};
+pub(crate) use file::{RecordFile, RecordSummary, RecordWriter, decode_record_summaries};
 pub(crate) use layout::{Extent, Layout, LayoutSnapshot};
 pub(crate) use log::RecordLog;
 pub(crate) use reader::ReadPriority;
