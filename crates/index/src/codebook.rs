@@ -8,15 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::FormatError;
 use crate::centroids::CentroidTable;
 use crate::codes::CodeLayout;
-use crate::ranking::{ListRanker, ProbePlan};
 use crate::search::Effort;
-use crate::space::{Query, Space};
+use crate::space::Space;
 use crate::training::Distortion;
 
 const MAGIC: [u8; 4] = *b"LSCB";
-
-/// Enough for most unfiltered searches. A node that needs more lists ranks them itself.
-const PLANNED_LIST_COUNT: usize = 96;
 
 /// The IVF centroids of one named vector of a collection.
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,20 +60,6 @@ impl Codebook {
 
     pub(crate) fn get_layout(&self) -> CodeLayout {
         CodeLayout::new(self.space.get_padded_dimension(), self.get_list_count())
-    }
-
-    pub(crate) fn prepare_query(&self, vector: &[f32]) -> Query {
-        let mut query = self.space.prepare_query(vector);
-        query.has_similar_lengths = query.is_dot && self.length_thresholds.len() <= 1;
-        query
-    }
-
-    /// Ranks the lists once, for a query that is sent to several nodes.
-    pub fn plan_probes(&self, query: &[f32]) -> ProbePlan {
-        let query = self.prepare_query(query);
-        ProbePlan {
-            lists: ListRanker::new(&self.table, &query).take_lists(PLANNED_LIST_COUNT),
-        }
     }
 
     /// A complete file: magic, format version, checksum of the body, and body.

@@ -14,7 +14,7 @@ use crate::ranking::ListRanker;
 use crate::space::{FineVector, Query};
 
 /// The number of lists from which the two lists of a vector are chosen.
-const NEAREST_LIST_COUNT: usize = 12;
+pub const NEAREST_LIST_COUNT: usize = 12;
 
 /// The weight of the parallel component in the loss of a secondary list.
 const SOAR_WEIGHT: f32 = 2.0;

@@ -28,11 +28,10 @@ pub use buffer::PostingBuffer;
 pub use codebook::Codebook;
 pub use encoding::EncodedVector;
 pub use kernels::{compute_score, normalize_vector};
-pub use ranking::ProbePlan;
 pub use search::{
     AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, PointIdLookup, Postings,
-    ScoreEstimate, SearchScope, ShardPostings, compute_scan_effort, find_candidates, get_row_as_id,
-    try_find_candidates,
+    ProbePlan, ReleasedProbePlan, ScoreEstimate, SearchScope, ShardPostings, compute_scan_effort,
+    find_candidates, get_row_as_id, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

@@ -1,17 +1,10 @@
 //! Incremental ranking of lists: groups, then 1-bit estimates, then exact centroid scores.
 
 use liveshard_rows::{prefetch_slice, run_vectorized};
-use serde::{Deserialize, Serialize};
 
 use crate::centroids::{CentroidTable, ListId, ScoredList};
 use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
-
-/// The best lists for one query under one codebook.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ProbePlan {
-    pub(crate) lists: Vec<ScoredList>,
-}
 
 /// Yields every grouped list once, in approximately descending order of rank, with exact scores.
 pub struct ListRanker<'a> {

@@ -4,6 +4,8 @@
 //! the normalized query, minus a constant. For the other distances it is minus half the squared
 //! Euclidean distance, which orders normalized vectors like the cosine and approximates Manhattan.
 
+mod packed_query;
+
 use liveshard_model::{Distance, VectorParams};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::kernels::{self, BLOCK_DIMENSION, RecordBatch, compute_dot};
 use crate::projection::{Projection, TailWeights};
 use crate::tolerance::is_within_tolerance;
+pub use packed_query::PackedQuery;
 
 const ROTATION_ROUND_COUNT: usize = 4;
 
@@ -82,7 +85,7 @@ impl Space {
     }
 
     pub fn prepare_query(&self, vector: &[f32]) -> Query {
-        if self.params.distance != Distance::Dot {
+        if !self.has_dot_scores() {
             return Query {
                 negligible_score: f32::EPSILON * compute_dot(vector, vector),
                 ..self.prepare_point(vector)
@@ -93,25 +96,33 @@ impl Space {
         self.create_query(direction, true)
     }
 
+    pub fn has_dot_scores(&self) -> bool {
+        self.params.distance == Distance::Dot
+    }
+
     fn create_query(&self, vector: Vec<f32>, is_dot: bool) -> Query {
         let (values, tail_length) = self.rotate_vector(vector);
-        let compute_weights =
-            |projection: &Projection| projection.compute_tail_weights(tail_length);
-        Query {
+        let zero_score = match self.params.distance {
+            Distance::Dot if is_dot => compute_dot(&values, &self.origin),
+            Distance::Cosine => -1.0,
+            _ => 0.0,
+        };
+        self.complete_query(Query {
             is_dot,
-            zero_score: match self.params.distance {
-                Distance::Dot if is_dot => compute_dot(&values, &self.origin),
-                Distance::Cosine => -1.0,
-                _ => 0.0,
-            },
-            is_angular: self.params.distance == Distance::Cosine,
+            zero_score,
             tail_length,
-            tail_weights: self
-                .projection
-                .as_ref()
-                .map(compute_weights)
-                .unwrap_or_default(),
             ..Query::from_point(values)
+        })
+    }
+
+    /// Sets the fields that follow from the space and from `Query::tail_length`.
+    fn complete_query(&self, query: Query) -> Query {
+        let compute_weights =
+            |projection: &Projection| projection.compute_tail_weights(query.tail_length);
+        Query {
+            is_angular: self.params.distance == Distance::Cosine,
+            tail_weights: (self.projection.as_ref().map(compute_weights)).unwrap_or_default(),
+            ..query
         }
     }
 

@@ -307,7 +307,7 @@ impl Planner<'_> {
                 .push(entry);
         }
         let mut candidates = Vec::new();
-        for (hash, entries) in groups_by_codebook {
+        for entries in groups_by_codebook.into_values() {
             let codebook = entries[0].group.get_codebook().get_codebook();
             let request = CandidateRequest {
                 query: &self.request.vector,
@@ -315,11 +315,7 @@ impl Planner<'_> {
                 effort: self.request.effort,
                 scope: self.scope,
                 margin_factor: self.margin_factor,
-                probe_plan: self
-                    .request
-                    .probe_plan
-                    .as_ref()
-                    .and_then(|(plan_hash, plan)| (*plan_hash == hash).then_some(plan)),
+                probe_plan: None,
             };
             let shards = entries
                 .iter()

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Bound, sync::Arc};
 
-use liveshard_index::{ProbePlan, SearchScope};
+use liveshard_index::{ReleasedProbePlan, SearchScope};
 use liveshard_model::{
     Condition, ContentHash, Distance, Filter, PointId, Projection, Result, ScoredRecord,
     SearchEffort, Vector, VectorName,
@@ -48,8 +48,8 @@ pub struct SearchRequest {
     /// Exclusive: a lower bound for similarities and an upper bound for distances.
     pub score_threshold: Option<f32>,
     pub effort: SearchEffort,
-    /// Used for the postings of the codebook with this hash, and ignored for others.
-    pub probe_plan: Option<(ContentHash, ProbePlan)>,
+    /// Sent by releases up to 0.3.0, and ignored.
+    pub probe_plan: Option<(ContentHash, ReleasedProbePlan)>,
     /// `None` if the request covers all shards.
     pub scope: Option<SearchScope>,
     pub projection: Projection,

@@ -13,7 +13,7 @@ use liveshard_query::{
     estimate_copy_bytes, merge_ordered_records, merge_samples, merge_search_results,
     sum_weighted_vectors,
 };
-use liveshard_routing::{CollectionResult, ResolvedCollection, get_codebook};
+use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
 
 use crate::{
@@ -26,7 +26,6 @@ use crate::{
     request_memory::release_memory_above,
     requests::{read_page, retrieve_points},
     search_dispatch::run_searches,
-    shard_groups::has_group_count,
 };
 
 /// The score of each hit of a query without a vector.
@@ -154,7 +153,7 @@ pub(crate) async fn execute_queries(
         // A node copies the searches of a batch into its tasks.
         let search_bytes = 2 * estimate_copy_bytes(&request.filter, &request.projection);
         reserve_memory(page.count_searches() * (search_bytes + size_of_val(&*vector))).await?;
-        let search = plan_search(executor, resolved, vector, request)?;
+        let search = plan_search(resolved, vector, request)?;
         searches.extend(create_searches(
             resolved,
             &page,
@@ -278,26 +277,14 @@ fn combine_examples(positive: &[VectorInput], negative: &[VectorInput]) -> Vecto
 }
 
 fn plan_search(
-    executor: &QueryExecutor,
     resolved: &ResolvedCollection,
     vector: Vector,
     request: QueryRequest,
 ) -> CollectionResult<SearchRequest> {
     let collection = &resolved.collection;
-    // Ranking the centroids here saves work only if three or more groups would each do it. A plan
-    // changes the order of the probes, so all coordinators must decide alike.
-    let is_plan_shared = request.effort != SearchEffort::Exact && has_group_count(collection, 3);
-    let codebook = is_plan_shared
-        .then(|| get_codebook(&executor.storage, collection, &request.vector_name))
-        .flatten();
     Ok(SearchRequest {
         scope: None,
-        probe_plan: codebook.map(|codebook| {
-            (
-                codebook.get_hash(),
-                codebook.get_codebook().plan_probes(&vector),
-            )
-        }),
+        probe_plan: None,
         distance: collection
             .config
             .get_vector_params(&request.vector_name)?

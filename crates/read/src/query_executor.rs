@@ -12,6 +12,7 @@ use crate::{
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
 pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
+    #[expect(dead_code, reason = "holds the codebooks for planned searches")]
     pub(crate) storage: Arc<StorageContext>,
     pub(crate) delegator: Arc<SearchDelegator>,
 }

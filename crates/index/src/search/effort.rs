@@ -6,6 +6,7 @@
 use liveshard_model::{Distance, VectorParams};
 use serde::{Deserialize, Serialize};
 
+use super::ProbePlan;
 use crate::kernels::normalize_vector;
 use crate::space::{Query, Space, subtract_vectors};
 
@@ -33,7 +34,8 @@ pub struct Effort {
     /// See `Query::compute_min_deviation`.
     #[serde(skip)]
     pub min_deviation: f32,
-    /// Whether the search scans all codes instead of probing lists.
+    /// Whether the search scans all codes instead of probing lists. `adapt_to_query` clears it for
+    /// a query that is not sparse.
     #[serde(skip)]
     pub requires_scan: bool,
 }
@@ -66,17 +68,11 @@ impl Effort {
     }
 
     /// Adds the errors that depend on the query, so that they need no calibration on current data.
-    /// `query` is the prepared form of `vector`.
-    pub fn adapt_to_query(mut self, space: &Space, vector: &[f32], query: &Query) -> Self {
+    pub fn adapt_to_query(mut self, plan: &ProbePlan, query: &Query) -> Self {
         // `min` replaces the NaN of an overflow.
         self.min_deviation = query.compute_min_deviation().min(f32::INFINITY);
-        if space.params.distance == Distance::Manhattan {
-            let deviation = compute_metric_deviation(subtract_vectors(vector, &space.center));
-            // `max` ignores the NaN of a query at the center.
-            self.metric_deviation = self
-                .metric_deviation
-                .max(DIFFERENCE_DEVIATION_FACTOR * deviation);
-        }
+        self.requires_scan &= plan.is_sparse;
+        self.metric_deviation = self.metric_deviation.max(plan.metric_deviation);
         self
     }
 
@@ -126,6 +122,16 @@ fn find_noise_level(values: &[f32]) -> f32 {
     *magnitudes
         .select_nth_unstable_by(index, |left, right| right.total_cmp(left))
         .1
+}
+
+/// The lowest `Effort::metric_deviation` for the query `vector`.
+pub fn compute_query_metric_deviation(space: &Space, vector: &[f32]) -> f32 {
+    if space.params.distance != Distance::Manhattan {
+        return 0.0;
+    }
+    let deviation = compute_metric_deviation(subtract_vectors(vector, &space.center));
+    // `max` replaces the NaN of a query at the center.
+    (DIFFERENCE_DEVIATION_FACTOR * deviation).max(0.0)
 }
 
 /// `Effort::metric_deviation` for differences whose coordinates are drawn from `coordinates`. To

@@ -3,6 +3,7 @@
 mod centroid_range;
 mod effort;
 mod neighborhood;
+mod plan;
 mod pool;
 mod probe;
 mod probe_table;
@@ -11,12 +12,16 @@ mod runs;
 mod scanner;
 mod sources;
 
+use std::borrow::Cow;
+
 use liveshard_model::{Distance, PointId, SearchEffort};
 use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
-use crate::{Codebook, PostingBuffer, PostingSegment, ProbePlan, compute_score};
+use crate::{Codebook, PostingBuffer, PostingSegment, compute_score};
 pub use effort::Effort;
+use plan::ListRanking;
+pub use plan::{ProbePlan, ReleasedProbePlan};
 use pool::Pool;
 use probe::Prober;
 pub use probe::compute_scan_effort;
@@ -58,6 +63,7 @@ pub fn get_row_as_id(_shard_index: usize, row: Row) -> PointId {
 
 #[derive(Clone, Copy, Debug)]
 pub struct CandidateRequest<'a> {
+    /// Not read if there is a `probe_plan`.
     pub query: &'a [f32],
     pub limit: usize,
     /// `Exact` returns every allowed row.
@@ -65,7 +71,7 @@ pub struct CandidateRequest<'a> {
     /// Multiplies the error bounds and the probes. It is 1 unless an earlier search for the query had
     /// larger errors than its `ScoreEstimate`s allow.
     pub margin_factor: f32,
-    /// Must come from the same codebook and query. Without it, the search ranks the lists itself.
+    /// Must come from the same codebook. Without it, the search makes its own, with the same result.
     pub probe_plan: Option<&'a ProbePlan>,
     /// `None` if the searched shards are all shards.
     pub scope: Option<SearchScope>,
@@ -88,22 +94,41 @@ pub struct Candidate {
 }
 
 /// What the codes predict for a candidate: its dot product with the direction of the query, or minus
-/// half its squared Euclidean distance.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// half its squared Euclidean distance. No codebook affects these units, and higher is better.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScoreEstimate {
     score: f32,
     deviation: f32,
+    /// The half-width of the interval with which the search chose its candidates.
+    margin: f32,
 }
 
 impl ScoreEstimate {
-    /// Returns the error for the candidate's `vector`, in the assumed standard deviations.
-    pub fn measure_error(self, distance: Distance, query: &[f32], vector: &[f32]) -> f32 {
-        let score = if distance.is_similarity() {
+    pub fn get_score(self) -> f32 {
+        self.score
+    }
+
+    /// A candidate is not among the best `limit` if that many lower bounds exceed its upper bound.
+    pub fn get_lower_bound(self) -> f32 {
+        self.score - self.margin
+    }
+
+    pub fn get_upper_bound(self) -> f32 {
+        self.score + self.margin
+    }
+
+    /// Returns the value that an estimate for `vector` approximates.
+    pub fn to_score(distance: Distance, query: &[f32], vector: &[f32]) -> f32 {
+        if distance.is_similarity() {
             compute_score(distance, query, vector) / compute_score(distance, query, query).sqrt()
         } else {
             -0.5 * compute_score(Distance::Euclid, query, vector).powi(2)
-        };
-        (self.score - score) / self.deviation
+        }
+    }
+
+    /// Returns the error for the candidate's `vector`, in the assumed standard deviations.
+    pub fn measure_error(self, distance: Distance, query: &[f32], vector: &[f32]) -> f32 {
+        (self.score - Self::to_score(distance, query, vector)) / self.deviation
     }
 }
 
@@ -152,9 +177,9 @@ pub fn try_find_candidates(
     filter: Option<LazyFilter>,
     max_cost_ns: u64,
 ) -> Result<Vec<(Candidate, Option<ScoreEstimate>)>, AbandonReason> {
-    // Calibration omits this rule, because its effort must suffice for the queries that probe.
+    // Calibration omits the scan of sparse queries: its effort must suffice for those that probe.
     let effort = Effort {
-        requires_scan: effort::is_sparse_query(&codebook.space, request.query),
+        requires_scan: true,
         ..codebook.effort.raise_to_minimum(codebook.space.params)
     };
     search_postings(
@@ -184,14 +209,18 @@ pub fn search_postings(
         SearchEffort::Scaled(percent) => percent,
         SearchEffort::Default | SearchEffort::Exact => 100,
     };
-    let query = codebook.prepare_query(request.query);
+    let plan = (request.probe_plan).map_or_else(
+        || Cow::Owned(codebook.plan_query(request.query)),
+        Cow::Borrowed,
+    );
+    let query = codebook.unpack_query(&plan);
     let mut effort = default_effort.scale_by_percent(effort_percent);
     effort.confidence *= request.margin_factor;
     let has_wide_bounds = effort_percent >= 100;
     if has_wide_bounds {
         effort.confidence *= CONFIDENCE_FACTOR;
     }
-    effort = effort.adapt_to_query(&codebook.space, request.query, &query);
+    effort = effort.adapt_to_query(&plan, &query);
     let sources = sources::Sources::new(shards, get_point_id);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
         return match filter {
@@ -222,9 +251,12 @@ pub fn search_postings(
         Scanner::new(codebook, &query, &sources, pool, filter)
     };
     let mut scanner = create_scanner(effort);
-    let prober = Prober::new(&mut scanner, request.probe_plan, max_cost_ns);
+    let mut ranking = ListRanking::new(codebook, &query, &plan.lists);
+    let prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns);
+    let find_own_list =
+        || (plan.own_list).unwrap_or_else(|| codebook.find_own_list(request.query, &query));
     let effort_factor = request.margin_factor * effort_percent as f32 / 100.0;
-    if !prober.probe_lists(request.query, effort_factor, row_share)? {
+    if !prober.probe_lists(find_own_list, effort_factor, row_share)? {
         if has_wide_bounds {
             effort.confidence *= SCAN_CONFIDENCE_FACTOR;
         }

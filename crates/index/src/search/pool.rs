@@ -13,7 +13,7 @@ use crate::selection::{from_sort_key, to_sort_key};
 use crate::space::Query;
 
 /// How many rows beyond the limit the convergence sample has.
-const EXTRA_SAMPLE_COUNT: usize = 40;
+pub const EXTRA_SAMPLE_COUNT: usize = 40;
 
 /// Smaller limits search like this one, since fewer rows give no usable statistics.
 const MIN_PROBED_LIMIT: usize = 10;

@@ -5,12 +5,12 @@ use liveshard_model::SearchEffort;
 use super::AbandonReason;
 use super::centroid_range::CentroidRange;
 use super::neighborhood::Neighborhood;
+use super::plan::ListRanking;
+use super::pool::EXTRA_SAMPLE_COUNT;
 use super::runs::RunReader;
 use super::scanner::Scanner;
-use crate::ProbePlan;
+use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
-use crate::encoding::find_nearest_lists;
-use crate::ranking::ListRanker;
 
 const MIN_PROBE_COUNT: usize = 8;
 
@@ -65,11 +65,31 @@ pub fn compute_scan_effort(vector_count: u64, dimension: usize) -> SearchEffort 
     SearchEffort::Scaled((800.0 + 150.0 * scan_ns / FULL_SCAN_BUDGET_NS) as u32)
 }
 
+/// Neighbors spread over more lists when lists are numerous or have few matches. The convergence
+/// sample has `sample_fraction` of the matches. The constants are fitted; see
+/// `journal/decisions/vector-search-effort.md`.
+fn choose_first_probe_count(
+    codebook: &Codebook,
+    late_fraction: f32,
+    sample_fraction: f32,
+) -> usize {
+    let list_count = codebook.get_list_count() as f32;
+    let spread = list_count.powf(0.25) * (0.5 * list_count * sample_fraction).powf(0.33);
+    (MIN_PROBE_COUNT.max((0.12 * spread / late_fraction) as usize)).min(codebook.get_list_count())
+}
+
+/// Returns a number of lists that most searches for `limit` of `match_count` vectors do not exceed.
+pub fn estimate_probe_count(codebook: &Codebook, match_count: u64, limit: usize) -> usize {
+    let sample_fraction = limit.saturating_add(EXTRA_SAMPLE_COUNT) as f32 / match_count as f32;
+    // Four rounds.
+    choose_first_probe_count(codebook, codebook.effort.late_fraction, sample_fraction) * 27 / 8
+}
+
 pub struct Prober<'a, 'b> {
     scanner: &'b mut Scanner<'a>,
-    /// The unused part of the coordinator's plan.
-    planned_lists: std::slice::Iter<'b, ScoredList>,
-    ranker: Option<ListRanker<'a>>,
+    ranking: &'b mut ListRanking<'a>,
+    /// How many lists of `ranking` have a probe.
+    ranked_count: usize,
     run_reader: RunReader<'a>,
     centroid_range: CentroidRange<'a>,
     max_cost_ns: u64,
@@ -78,24 +98,24 @@ pub struct Prober<'a, 'b> {
 impl<'a, 'b> Prober<'a, 'b> {
     pub fn new(
         scanner: &'b mut Scanner<'a>,
-        plan: Option<&'b ProbePlan>,
+        ranking: &'b mut ListRanking<'a>,
         max_cost_ns: u64,
     ) -> Self {
         Self {
             centroid_range: CentroidRange::new(scanner.codebook, scanner.query),
             run_reader: RunReader::new(scanner),
             scanner,
-            planned_lists: plan.map(|plan| plan.lists.iter()).unwrap_or_default(),
-            ranker: None,
+            ranking,
+            ranked_count: 0,
             max_cost_ns,
         }
     }
 
-    /// Returns false if all matches must be scanned instead. `vector` is the unprepared query,
-    /// `effort_factor` is 1 at the default effort, and the searched shards hold `row_share` of all rows.
+    /// Returns false if all matches must be scanned instead. `effort_factor` is 1 at the default
+    /// effort, and the searched shards hold `row_share` of all rows.
     pub fn probe_lists(
         mut self,
-        vector: &[f32],
+        find_own_list: impl FnOnce() -> ScoredList,
         effort_factor: f32,
         row_share: f32,
     ) -> Result<bool, AbandonReason> {
@@ -108,7 +128,9 @@ impl<'a, 'b> Prober<'a, 'b> {
             }
             let unfiltered_factor = scan_factor / self.scanner.sources.get_selectivity();
             if unfiltered_factor > effort_factor || !self.may_miss_isolated_match() {
-                self.scan_own_list(vector);
+                if self.scanner.query.is_dot {
+                    self.scan_list(find_own_list());
+                }
                 self.scan_length_lists();
                 if let Some(factor) = self.choose_probe_factor(effort_factor) {
                     return self.multiply_probes(effort_factor * factor);
@@ -117,16 +139,6 @@ impl<'a, 'b> Prober<'a, 'b> {
         }
         self.check_cost(scan_ns)?;
         Ok(false)
-    }
-
-    /// Scans the primary list of a stored copy of `vector`. Encoding ranks the lists by Euclidean
-    /// distance, so the query's ranking can have that list anywhere.
-    fn scan_own_list(&mut self, vector: &[f32]) {
-        let codebook = self.scanner.codebook;
-        let mut lists = find_nearest_lists(&codebook.table, &codebook.space.prepare_point(vector));
-        lists.truncate(1);
-        (codebook.table.lists).compute_scores(self.scanner.query, &mut lists);
-        self.scan_list(lists[0]);
     }
 
     /// Scans each length list whose lengths can make a result of a row at the end of the sample.
@@ -240,7 +252,17 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// Returns false if scanning all matches is cheaper than continuing.
     fn probe_until_converged(&mut self) -> Result<bool, AbandonReason> {
         let list_count = self.scanner.codebook.get_list_count();
-        let first_count = self.choose_first_probe_count().min(list_count);
+        let Scanner {
+            codebook,
+            sources,
+            pool,
+            ..
+        } = &*self.scanner;
+        let first_count = choose_first_probe_count(
+            codebook,
+            pool.effort.late_fraction,
+            pool.merged_sample_count / sources.match_count as f32,
+        );
         let mut probe_count = first_count;
         let lists_per_match = list_count as f32 / self.scanner.sources.match_count as f32;
         // The expected final probe count, as a multiple of `probe_count`.
@@ -271,22 +293,6 @@ impl<'a, 'b> Prober<'a, 'b> {
             probe_count = list_count.min(probe_count + probe_count / 2);
         }
         Ok(false)
-    }
-
-    /// Neighbors spread over more lists when lists are numerous or have few matches. The constants
-    /// are fitted; see `journal/decisions/vector-search-effort.md`.
-    fn choose_first_probe_count(&self) -> usize {
-        let Scanner {
-            codebook,
-            sources,
-            pool,
-            ..
-        } = &*self.scanner;
-        let list_count = codebook.get_list_count() as f32;
-        let matches_per_list = 2.0 * sources.match_count as f32 / list_count;
-        let spread =
-            list_count.powf(0.25) * (pool.merged_sample_count / matches_per_list).powf(0.33);
-        MIN_PROBE_COUNT.max((0.12 * spread / pool.effort.late_fraction) as usize)
     }
 
     /// The fraction of the tested rows that the lazy filter rejected.
@@ -357,31 +363,20 @@ impl<'a, 'b> Prober<'a, 'b> {
         let Scanner {
             codebook, query, ..
         } = *self.scanner;
-        let mut lists = codebook.select_length_lists(query, probe_count);
-        loop {
-            for list in lists {
-                if self.scanner.probe_table.add_probe(list) {
-                    added_lists.push(list.list);
-                }
+        let probe_table = &mut self.scanner.probe_table;
+        for list in codebook.select_length_lists(query, probe_count) {
+            added_lists.extend(probe_table.add_probe(list).then_some(list.list));
+        }
+        // The query's own list may already have a probe.
+        while let missing_count @ 1.. = probe_count.saturating_sub(probe_table.probes.len()) {
+            let lists =
+                &self.ranking.get_prefix(self.ranked_count + missing_count)[self.ranked_count..];
+            assert!(!lists.is_empty(), "{probe_count} probes exceed the lists");
+            self.ranked_count += lists.len();
+            self.centroid_range.add_lists(lists);
+            for &list in lists {
+                added_lists.extend(probe_table.add_probe(list).then_some(list.list));
             }
-            let missing_count = probe_count.saturating_sub(self.scanner.probe_table.probes.len());
-            lists = if missing_count == 0 {
-                break;
-            } else if self.planned_lists.len() > 0 {
-                self.planned_lists
-                    .by_ref()
-                    .take(missing_count)
-                    .copied()
-                    .collect()
-            } else if let Some(ranker) = &mut self.ranker {
-                ranker.take_lists(missing_count)
-            } else {
-                // A new ranker repeats the lists of the plan.
-                self.ranker
-                    .insert(ListRanker::new(&codebook.table, query))
-                    .take_lists(probe_count)
-            };
-            self.centroid_range.add_lists(&lists);
         }
         added_lists
     }

@@ -25,6 +25,7 @@ impl Scanner<'_> {
             let estimate = ScoreEstimate {
                 score: estimate.score - self.query.zero_score,
                 deviation: estimate.deviation + self.pool.effort.min_deviation,
+                margin: (self.pool.effort).compute_margin(estimate.score, estimate.deviation),
             };
             (candidate, Some(estimate))
         };

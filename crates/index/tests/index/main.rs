@@ -4,6 +4,7 @@ mod codebook;
 mod dataset;
 mod error_bounds;
 mod fixture;
+mod plans;
 mod postings;
 mod random_recall;
 mod replicas;

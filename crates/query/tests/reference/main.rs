@@ -216,13 +216,7 @@ async fn check_approximate_search(
 ) {
     let (mut found_count, mut expected_count) = (0, 0);
     for category in 0..CATEGORY_COUNT {
-        let mut request = create_search(collection, category, filter);
-        if let Some(codebook) = collection.codebook.as_ref().filter(|_| category % 2 == 0) {
-            request.probe_plan = Some((
-                codebook.get_hash(),
-                codebook.get_codebook().plan_probes(&request.vector),
-            ));
-        }
+        let request = create_search(collection, category, filter);
         let ranking = rank_records(records, &request);
         let expected = &ranking[..request.limit.min(ranking.len())];
         let results = run_search(collection, views, &request).await;

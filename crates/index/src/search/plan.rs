@@ -1,0 +1,142 @@
+//! The work of a search that depends only on the query and the codebook, done once for all shards.
+
+use serde::{Deserialize, Serialize};
+
+use super::effort::{compute_query_metric_deviation, is_sparse_query};
+use super::probe::estimate_probe_count;
+use crate::Codebook;
+use crate::centroids::ScoredList;
+use crate::encoding::{NEAREST_LIST_COUNT, find_nearest_lists};
+use crate::ranking::ListRanker;
+use crate::space::{PackedQuery, Query};
+
+/// Enough for most unfiltered searches of up to a few million points.
+const DEFAULT_LIST_COUNT: usize = 80;
+
+/// Bounds the size of a plan, which takes 6 to 7 bytes per list.
+const MAX_LIST_COUNT: usize = 2560;
+
+/// After its first batch, a ranking grows by at least this many lists, and then doubles.
+const MIN_BATCH_LEN: usize = 28;
+
+/// All that a search needs to know about a query under one codebook. A search returns the same
+/// candidates with any plan for its query, or with none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProbePlan {
+    pub(super) query: PackedQuery,
+    /// See `is_sparse_query`.
+    pub(super) is_sparse: bool,
+    /// The lowest `Effort::metric_deviation` for this query.
+    pub(super) metric_deviation: f32,
+    /// See `find_own_list`. Other queries than dot products rank that list first.
+    pub(super) own_list: Option<ScoredList>,
+    /// A prefix of the query's `ListRanking`.
+    pub(super) lists: Vec<ScoredList>,
+}
+
+/// The plan that releases up to 0.3.0 send with a search. Later ones ignore it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleasedProbePlan {
+    lists: Vec<ScoredList>,
+}
+
+impl Codebook {
+    /// Plans an unfiltered search for a few results.
+    pub fn plan_probes(&self, vector: &[f32]) -> ProbePlan {
+        self.plan_list_count(vector, DEFAULT_LIST_COUNT)
+    }
+
+    /// Plans a search for `limit` of about `match_count` vectors, counted over all shards. Wrong
+    /// numbers cost only time.
+    pub fn plan_probes_for(&self, vector: &[f32], match_count: u64, limit: usize) -> ProbePlan {
+        let list_count = estimate_probe_count(self, match_count, limit);
+        self.plan_list_count(vector, list_count.min(MAX_LIST_COUNT))
+    }
+
+    /// Whether `plan` has the sizes of a plan of this codebook. A search with another one may panic.
+    pub fn accepts_plan(&self, plan: &ProbePlan) -> bool {
+        let mut lists = plan.lists.iter().chain(&plan.own_list);
+        (plan.query).has_valid_sizes(self.space.get_padded_dimension())
+            && plan.own_list.is_some() == self.space.has_dot_scores()
+            && lists.all(|scored| (scored.list as usize) < self.get_list_count())
+    }
+
+    fn plan_list_count(&self, vector: &[f32], list_count: usize) -> ProbePlan {
+        let plan = self.plan_query(vector);
+        let query = self.unpack_query(&plan);
+        ProbePlan {
+            own_list: (query.is_dot).then(|| self.find_own_list(vector, &query)),
+            lists: (ListRanking::new(self, &query, &[]).get_prefix(list_count)).to_vec(),
+            ..plan
+        }
+    }
+
+    /// Returns a plan without lists.
+    pub(super) fn plan_query(&self, vector: &[f32]) -> ProbePlan {
+        ProbePlan {
+            query: self.space.prepare_query(vector).to_packed(),
+            is_sparse: is_sparse_query(&self.space, vector),
+            metric_deviation: compute_query_metric_deviation(&self.space, vector),
+            own_list: None,
+            lists: Vec::new(),
+        }
+    }
+
+    pub(super) fn unpack_query(&self, plan: &ProbePlan) -> Query {
+        let mut query = self.space.unpack_query(&plan.query);
+        query.has_similar_lengths = query.is_dot && self.length_thresholds.len() <= 1;
+        query
+    }
+
+    /// Returns the primary list of a stored copy of `vector`, scored for its `query`. Encoding ranks
+    /// the lists by Euclidean distance, so the ranking of a dot product can have that list anywhere.
+    pub(super) fn find_own_list(&self, vector: &[f32], query: &Query) -> ScoredList {
+        let mut lists = find_nearest_lists(&self.table, &self.space.prepare_point(vector));
+        lists.truncate(1);
+        self.table.lists.compute_scores(query, &mut lists);
+        lists[0]
+    }
+}
+
+/// The order in which a query probes the grouped lists. `ListRanker` is approximate, and its order
+/// depends on how many lists each call takes. Here those counts are fixed.
+pub struct ListRanking<'a> {
+    codebook: &'a Codebook,
+    query: &'a Query,
+    planned_lists: &'a [ScoredList],
+    /// Exists once a search has needed more than `planned_lists`, which it ranks again.
+    ranker: Option<ListRanker<'a>>,
+    ranked_lists: Vec<ScoredList>,
+}
+
+impl<'a> ListRanking<'a> {
+    pub fn new(codebook: &'a Codebook, query: &'a Query, planned_lists: &'a [ScoredList]) -> Self {
+        Self {
+            codebook,
+            query,
+            planned_lists,
+            ranker: None,
+            ranked_lists: Vec::new(),
+        }
+    }
+
+    /// Returns the first `count` lists, or all of them.
+    pub fn get_prefix(&mut self, count: usize) -> &[ScoredList] {
+        let count =
+            count.min(self.codebook.get_list_count() - self.codebook.length_thresholds.len());
+        if count <= self.planned_lists.len() {
+            return &self.planned_lists[..count];
+        }
+        let ranker =
+            (self.ranker).get_or_insert_with(|| ListRanker::new(&self.codebook.table, self.query));
+        while self.ranked_lists.len() < count {
+            let batch_len = match self.ranked_lists.len() {
+                // As in encoding, so that the first list of a stored vector is its own.
+                0 => NEAREST_LIST_COUNT,
+                len => len.max(MIN_BATCH_LEN),
+            };
+            self.ranked_lists.extend(ranker.take_lists(batch_len));
+        }
+        &self.ranked_lists[..count]
+    }
+}
