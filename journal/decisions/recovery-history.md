@@ -33,7 +33,8 @@ with the maps of all nodes, and still gives up its id on such a conflict.
 
 **An inapplicable command** discards its whole update. It proves a fork, but not which side has forked. An only metadata voter lacks a
 version only on an old disk: it takes a member's compatible map, and otherwise rejoins. Any other node rejoins only if the metadata
-quorum confirms a version that the node cannot reach.
+quorum confirms a version that the node cannot reach. A founder that has forgotten its peers
+[sends them no update](../bugs/membership/forked-founder-replaced-map.md).
 
 **An undetected fork.** With `--assume-current-disk`, an only voter can pass its former WAL position and restart, so that no peer
 rejects it. Its peer then adopted a map in which the id of one collection meant another. The map store now refuses such a map, and

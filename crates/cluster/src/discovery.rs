@@ -88,6 +88,8 @@ struct State {
     overrides: BTreeMap<NodeId, (String, Instant)>,
     /// Probed in the next round.
     learned_addresses: BTreeSet<String>,
+    /// The `connection_generation` in which each peer last answered a probe.
+    probed_generations: BTreeMap<NodeId, u64>,
 }
 
 impl State {
@@ -110,6 +112,7 @@ impl Discovery {
             map: store.load_map(),
             overrides: BTreeMap::new(),
             learned_addresses: BTreeSet::new(),
+            probed_generations: BTreeMap::new(),
         });
         let discovery = Self {
             node_id,
@@ -197,6 +200,7 @@ impl Discovery {
             .inspect(|sender| _ = self.record_announcement(sender))
             // The map tells a second process where the first one runs.
             .filter(|sender| sender.cluster_id == self.store.load_map().cluster_id)
+            .filter(|sender| !self.store.detect_fork(sender.node_id, sender.map_version))
             .and_then(|sender| {
                 // After a metadata recovery, the versions of a removed node may have other content.
                 let map = self.store.load_received_map();
@@ -272,7 +276,8 @@ impl Discovery {
 
     /// Returns no address while there are peers, and all are reachable and have `previous_version`.
     /// A down peer is probed only if a reconnection has failed since `previous_time`, so that the
-    /// probes follow the transport's backoff.
+    /// probes follow the transport's backoff. A reconnected peer is probed until it answers, because
+    /// only that makes it detect a fork whose version equals that of this node.
     fn list_probe_addresses(
         &self,
         previous_version: MapVersion,
@@ -288,13 +293,19 @@ impl Discovery {
 
         let mut addresses = BTreeSet::new();
         if has_moved || is_isolated || is_voter {
+            let state = self.state.lock();
             let nodes = map.nodes.values().filter(|node| {
                 let status = self.transport.get_peer_status(node.id);
+                let is_reconnected = node.id != self.node_id
+                    && state.probed_generations.get(&node.id)
+                        != Some(&status.connection_generation);
                 has_moved
                     || match status.is_down {
                         true => status.last_failure_time >= Some(previous_time),
                         false => {
-                            !status.is_reachable || status.gauges.map_version < previous_version
+                            !status.is_reachable
+                                || is_reconnected
+                                || status.gauges.map_version < previous_version
                         }
                     }
             });
@@ -310,8 +321,19 @@ impl Discovery {
     async fn exchange_announcements(self: Arc<Self>, address: String) {
         let probe = Probe(Some(self.create_announcement()));
         let response = probe_address(&self.transport, &address, &probe).await;
-        if let Some(ProbeResponse::Diverged(announcement)) = &response {
-            self.conflicts.record_contact(announcement);
+        match &response {
+            Some(ProbeResponse::Diverged(announcement)) => {
+                self.conflicts.record_contact(announcement)
+            }
+            Some(ProbeResponse::Member { announcement, .. }) => {
+                let node_id = announcement.node_id;
+                let generation = self
+                    .transport
+                    .get_peer_status(node_id)
+                    .connection_generation;
+                (self.state.lock().probed_generations).insert(node_id, generation);
+            }
+            _ => {}
         }
         if let Some(ProbeResponse::Member {
             announcement,
@@ -342,7 +364,11 @@ impl Discovery {
                     Arc::make_mut(&mut snapshot).version = version;
                     self.store.receive_snapshot(snapshot);
                 }
-                Some(update) if !is_ignored => self.store.receive_update(update),
+                Some(update) if !is_ignored => {
+                    self.store.receive_update(update);
+                    // The commands can also apply to a forked map.
+                    (self.store).detect_fork(announcement.node_id, announcement.map_version);
+                }
                 _ => {}
             }
         }

@@ -35,9 +35,16 @@ impl Rpc for FetchMap {
 
 pub(crate) fn register_handlers(transport: &Transport, store: &Arc<MapStore>) {
     let (receiver, source) = (store.clone(), store.clone());
-    transport.register_message_handler(move |_, update| receiver.receive_update(update));
-    transport.register_handler(move |_, FetchMap { known_version }| {
-        std::future::ready(source.create_update(known_version))
+    transport.register_message_handler(move |node_id, update| {
+        if !matches!(update, MapUpdate::Commands { base_version, .. } if receiver.detect_fork(node_id, base_version))
+        {
+            receiver.receive_update(update);
+        }
+    });
+    transport.register_handler(move |node_id, FetchMap { known_version }| {
+        // Version 0 requests the whole map for a comparison, and is not that of the caller.
+        let is_forked = known_version > MapVersion(0) && source.detect_fork(node_id, known_version);
+        std::future::ready(source.create_update(known_version).filter(|_| !is_forked))
     });
 }
 

@@ -77,7 +77,8 @@ impl Cluster {
         tokio::join!(
             resolve_commands,
             self.monitor_forked_log(),
-            self.monitor_reused_ids()
+            self.monitor_reused_ids(),
+            self.monitor_unknown_members()
         );
     }
 
@@ -132,6 +133,17 @@ impl Cluster {
                 &voter_map,
             )),
             MapUpdate::Commands { .. } => None,
+        }
+    }
+
+    /// The only metadata voter has admitted every member, so its disk is old if it lacks one.
+    async fn monitor_unknown_members(&self) {
+        loop {
+            self.membership.store.fork_detected.notified().await;
+            if self.membership.find_only_metadata_replica().is_some() {
+                tracing::error!("the shard map of this node lacks a member of its cluster");
+                return self.client.replication.mark_as_rolled_back();
+            }
         }
     }
 

@@ -65,6 +65,8 @@ pub(crate) struct MapStore {
     pub is_checkpoint_corrupt: AtomicBool,
     /// The last received version on which the commands of an update have failed.
     pub failed_base_version: watch::Sender<MapVersion>,
+    /// Notified by `detect_fork`.
+    pub fork_detected: Notify,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -129,6 +131,7 @@ impl MapStore {
             ignored_peers: Mutex::new(ignored_peers),
             is_checkpoint_corrupt: AtomicBool::new(false),
             failed_base_version: watch::Sender::default(),
+            fork_detected: Notify::new(),
         }
     }
 
@@ -194,6 +197,16 @@ impl MapStore {
         let is_satisfied = condition(&self.load_received_map());
         self.is_frozen.fetch_or(is_satisfied, Ordering::Relaxed);
         is_satisfied
+    }
+
+    /// Returns whether the map that `node_id` has at `version` has forked from this one. The two nodes
+    /// must then exchange no update.
+    pub fn detect_fork(&self, node_id: NodeId, version: MapVersion) -> bool {
+        let is_forked = self.load_received_map().is_forked_from(node_id, version);
+        if is_forked {
+            self.fork_detected.notify_one();
+        }
+        is_forked
     }
 
     pub fn is_peer_ignored(&self, node_id: NodeId) -> bool {

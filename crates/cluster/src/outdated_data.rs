@@ -25,7 +25,8 @@ use crate::{
 const DIRECTORY: &str = "outdated";
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The entries of the data directory that belong to one incarnation.
-const INCARNATION_PATHS: [&str; 10] = [
+const INCARNATION_PATHS: [&str; 11] = [
+    "deletion-version",
     "metadata",
     ORIGINS_DIRECTORY,
     "replicas",

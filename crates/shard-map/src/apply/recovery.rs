@@ -29,6 +29,15 @@ impl ShardMap {
         spans_recovery(version, self.version)
     }
 
+    /// Whether the map of `node_id` at `version` cannot precede this one, because it has a node that
+    /// this one has never had. Ids beyond a gap prove nothing: another recovery may have allocated them.
+    pub fn is_forked_from(&self, node_id: NodeId, version: MapVersion) -> bool {
+        let last_id = self.last_ids.node;
+        version <= self.version
+            && node_id.0 > last_id
+            && node_id.0 / SKIP_ID_GAP == last_id / SKIP_ID_GAP
+    }
+
     /// Whether a metadata recovery lies between `earlier_map` and this map. Cluster version 3 records
     /// none, so there a gap counts as one unless a metadata voter predates it.
     pub fn is_recovered_from(&self, earlier_map: &ShardMap) -> bool {

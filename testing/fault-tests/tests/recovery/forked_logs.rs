@@ -1,13 +1,13 @@
 //! An only metadata voter commits on an old disk, so that map versions have two contents.
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
-use liveshard_model::Service;
+use liveshard_model::{MapVersion, Service};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
 use super::{
     accepted_truncation::accept_truncation, joins::reboot_from_image, majority_loss::count_points,
-    *,
+    transfer_progress::set_throttle, *,
 };
 
 /// Returns the only metadata voter, which runs on a disk from before `change_map`, and its stopped peer.
@@ -83,6 +83,53 @@ fn voter_that_has_reused_a_collection_id_gives_up_its_node_id() {
     }
 }
 
+/// The founder runs `fork_map` alone, on a disk from before its peers. The second argument is their map version.
+async fn check_founder_rejoin(
+    simulation: Simulation,
+    has_bootstrap: bool,
+    fork_map: impl AsyncFnOnce(&Host, MapVersion),
+) {
+    let cluster = TestCluster::start(&simulation, 1).await;
+    load_collection(&cluster, 1).await;
+    let founder = cluster.get_host(0);
+    sleep(GUARANTEE_TIMEOUT).await;
+    let (node_id, image) = (
+        founder.get_node_id(),
+        founder.machine.get_disk().save_image(),
+    );
+    (0..2).for_each(|_| cluster.add_host().restart_process());
+    unknown_voters::replicate_collection(&cluster).await;
+    cluster.wait_for_convergence().await;
+    // These last commands also apply to a forked map.
+    for index in 0..3 {
+        set_throttle(&cluster.get_host(1), (1 << 29) + index).await;
+    }
+    let list_peer_ids = || [1, 2].map(|index| cluster.get_host(index).get_node_id());
+    let peer_ids = list_peer_ids();
+
+    simulation.get_network().isolate_nodes([&founder.machine]);
+    founder.update_options(|options| {
+        options.cluster.join_addresses.truncate(1);
+        options.cluster.bootstrap = has_bootstrap;
+    });
+    reboot_from_image(&founder, &image);
+    wait_until(RECOVERY_TIMEOUT, || founder.is_ready()).await;
+    fork_map(&founder, cluster.get_host(1).load_map().unwrap().version).await;
+    simulation.get_network().heal_partitions();
+    wait_until(RECOVERY_TIMEOUT, || {
+        founder.is_ready() && founder.get_node_id() != node_id
+    })
+    .await;
+    cluster.wait_for_convergence().await;
+    assert_eq!(list_peer_ids(), peer_ids);
+    assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+}
+
+async fn delete_collection(host: &Host) {
+    let deletion = host.run_request(async |node| node.delete_collection(NAME, false).await);
+    deletion.await.unwrap();
+}
+
 #[test]
 fn one_node_gives_up_its_id_if_an_undetected_fork_has_reused_a_collection_id() {
     // A process sends the commands since its start, and otherwise its whole map.
@@ -126,48 +173,42 @@ fn one_node_gives_up_its_id_if_an_undetected_fork_has_reused_a_collection_id() {
 
 #[test]
 fn forked_founder_rejoins_after_an_inapplicable_command() {
-    check_rejoin_of_forked_founder(true);
+    check_rejoin_after_deletion(true);
 }
 
 #[test]
 fn forked_founder_rejoins_without_bootstrap_and_other_join_addresses() {
-    check_rejoin_of_forked_founder(false);
+    check_rejoin_after_deletion(false);
 }
 
-fn check_rejoin_of_forked_founder(has_bootstrap: bool) {
+fn check_rejoin_after_deletion(has_bootstrap: bool) {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 1).await;
-        load_collection(&cluster, 1).await;
-        let founder = cluster.get_host(0);
-        sleep(GUARANTEE_TIMEOUT).await;
-        let (node_id, image) = (
-            founder.get_node_id(),
-            founder.machine.get_disk().save_image(),
-        );
-        (0..2).for_each(|_| cluster.add_host().restart_process());
-        unknown_voters::replicate_collection(&cluster).await;
-        cluster.wait_for_convergence().await;
-        let list_peer_ids = || [1, 2].map(|index| cluster.get_host(index).get_node_id());
-        let peer_ids = list_peer_ids();
-
-        simulation.get_network().isolate_nodes([&founder.machine]);
-        founder.update_options(|options| {
-            options.cluster.join_addresses.truncate(1);
-            options.cluster.bootstrap = has_bootstrap;
-        });
-        reboot_from_image(&founder, &image);
-        wait_until(RECOVERY_TIMEOUT, || founder.is_ready()).await;
-        let deletion = founder.run_request(async |node| node.delete_collection(NAME, false).await);
-        deletion.await.unwrap();
-        simulation.get_network().heal_partitions();
-        wait_until(RECOVERY_TIMEOUT, || {
-            founder.is_ready() && founder.get_node_id() != node_id
+        check_founder_rejoin(simulation, has_bootstrap, async |founder, _| {
+            delete_collection(founder).await
         })
         .await;
-        cluster.wait_for_convergence().await;
-        assert_eq!(list_peer_ids(), peer_ids);
-        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
     });
+}
+
+#[test]
+fn forked_founder_rejoins_whatever_its_map_version() {
+    // Beyond 256 versions, an update is a snapshot.
+    for extra_version_count in [-2, 0, 40, 300] {
+        run_seeds(async |simulation| {
+            check_founder_rejoin(simulation, false, async |founder, peer_version| {
+                while let MapVersion(version) = founder.load_map().unwrap().version
+                    && version < peer_version.0.saturating_add_signed(extra_version_count)
+                {
+                    set_throttle(founder, (1 << 30) + version).await;
+                }
+                if extra_version_count > 0 {
+                    delete_collection(founder).await;
+                    sleep(GUARANTEE_TIMEOUT).await;
+                }
+            })
+            .await;
+        });
+    }
 }
 
 #[test]
