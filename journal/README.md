@@ -192,6 +192,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [`drain` reported success for a node that had been replaced](bugs/membership/drain-of-a-replaced-node.md)
 - [Two processes ran under one node id](bugs/membership/duplicate-node-ids.md)
 - [Nodes without replicas, or one larger rack, took the node majority](bugs/membership/empty-nodes-took-the-node-majority.md)
+- [A forked founder replaced the map of its cluster](bugs/membership/forked-founder-replaced-map.md)
 - [A voter with lost entries crashed its leader](bugs/membership/forked-voter-crashed-leader.md)
 - [The log of a former leader blocked every election](bugs/membership/former-leader-blocked-elections.md)
 - [No command ended the wait for half of the peers](bugs/membership/half-of-peers-dead.md)
