@@ -13,6 +13,7 @@ fn create_plan() -> BackupPlan {
     let params = VectorParams {
         dimension: 768,
         distance: Distance::Dot,
+        sparse: None,
     };
     let schema = FieldSchema {
         field_type: FieldType::Geo,

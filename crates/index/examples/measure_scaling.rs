@@ -147,6 +147,7 @@ async fn measure_collection(options: &Options, collection: &Collection) {
     let params = VectorParams {
         dimension,
         distance: Distance::Cosine,
+        sparse: None,
     };
     let codebook = train_codebook(collection.draw_sample(params), &TokioRunner).await;
     let encoded = map_in_parallel(vector_count, |ids| {

@@ -91,6 +91,7 @@ mod tests {
                 VectorParams {
                     dimension: 2,
                     distance,
+                    sparse: None,
                 },
             )]
             .into();

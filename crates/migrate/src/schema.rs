@@ -57,6 +57,7 @@ pub fn parse_dense_vectors(info: &Value) -> Result<VectorSchema> {
             let params = VectorParams {
                 dimension: Deserialize::deserialize(&params["size"])?,
                 distance: Deserialize::deserialize(&params["distance"])?,
+                sparse: None,
             };
             Ok((name.to_owned(), params))
         })

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JsonPath, Payload, VectorName};
+use crate::{JsonPath, Payload, SparseVector, Vector, VectorName, limits};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Distance {
@@ -26,6 +26,40 @@ impl Distance {
 pub struct VectorParams {
     pub dimension: usize,
     pub distance: Distance,
+    /// Since cluster version 4. Sparse vectors have the `dimension` 0 and the distance `Dot`.
+    pub sparse: Option<SparseParams>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SparseParams {
+    /// Whether each value of a query is multiplied by the inverse document frequency of its index.
+    pub has_idf: bool,
+}
+
+impl VectorParams {
+    pub const fn from_sparse(params: SparseParams) -> Self {
+        Self {
+            dimension: 0,
+            distance: Distance::Dot,
+            sparse: Some(params),
+        }
+    }
+
+    /// Whether `vector` has this kind and dimension.
+    pub fn is_vector_compatible(self, vector: &Vector) -> bool {
+        match vector.as_sparse() {
+            Some(_) => self.sparse.is_some(),
+            None => self.sparse.is_none() && vector.len() == self.dimension,
+        }
+    }
+
+    /// The length of the longest possible record.
+    pub fn get_max_word_count(self) -> usize {
+        match self.sparse {
+            Some(_) => SparseVector::count_words(limits::SPARSE_ELEMENT_COUNT.max),
+            None => self.dimension,
+        }
+    }
 }
 
 /// Fixed when the collection is created.

@@ -38,6 +38,7 @@ mod setting_text;
 mod snapshot;
 mod tokenizer;
 mod validation;
+mod vector;
 mod yield_budget;
 
 pub use cluster::*;
@@ -67,4 +68,5 @@ pub use service::*;
 pub use setting_text::*;
 pub use snapshot::*;
 pub use validation::*;
+pub use vector::*;
 pub use yield_budget::YieldBudget;

@@ -35,6 +35,8 @@ pub const NAME_LENGTH: Limit = Limit::new("the length of a collection or alias n
 pub const VECTOR_NAME_BYTE_COUNT: Limit = Limit::new("the size of a vector name in bytes", 0, 200);
 pub const VECTOR_NAME_COUNT: Limit = Limit::new("the number of named vectors", 0, 64);
 pub const DIMENSION: Limit = Limit::new("the vector size", 1, 65_536);
+pub const SPARSE_ELEMENT_COUNT: Limit =
+    Limit::new("the number of `indices` in a sparse vector", 0, 65_536);
 /// Keeps every dot product and squared distance finite in `f32`. Cosine vectors are exempt.
 pub const MAX_VECTOR_NORM: f64 = 1e18;
 pub const SHARD_COUNT: Limit = Limit::new("shard_number", 1, 4_096);

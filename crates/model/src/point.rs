@@ -1,11 +1,11 @@
-//! Points: an id, named dense vectors and a payload.
+//! Points: an id, named vectors and a payload.
 
-use std::{collections::BTreeMap, fmt, ops::Deref, sync::Arc};
+use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::Payload;
+use crate::{Payload, Vector};
 
 /// The derived order is the scroll order: integers before UUIDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,36 +42,6 @@ impl fmt::Display for PointId {
             Self::Integer(value) => value.fmt(formatter),
             Self::Uuid(uuid) => uuid.fmt(formatter),
         }
-    }
-}
-
-/// A dense vector that is cheap to clone. `format/vector.rs` has its stored layout.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Vector(Arc<[f32]>);
-
-impl Deref for Vector {
-    type Target = [f32];
-
-    fn deref(&self) -> &[f32] {
-        &self.0
-    }
-}
-
-impl From<Vec<f32>> for Vector {
-    fn from(components: Vec<f32>) -> Self {
-        Self(components.into())
-    }
-}
-
-impl From<&[f32]> for Vector {
-    fn from(components: &[f32]) -> Self {
-        Self(components.into())
-    }
-}
-
-impl FromIterator<f32> for Vector {
-    fn from_iter<I: IntoIterator<Item = f32>>(components: I) -> Self {
-        Self(components.into_iter().collect())
     }
 }
 

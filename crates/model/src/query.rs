@@ -21,6 +21,8 @@ pub struct QueryRequest {
     /// a formula, it is an inclusive lower bound.
     pub score_threshold: Option<f32>,
     pub effort: SearchEffort,
+    /// The points over which the `idf` modifier of a sparse vector counts. Defaults to all.
+    pub idf_corpus: Option<Box<Filter>>,
     pub projection: Projection,
 }
 
@@ -36,6 +38,7 @@ impl QueryRequest {
             offset: 0,
             score_threshold: None,
             effort: SearchEffort::Default,
+            idf_corpus: None,
             projection: Projection::default(),
         }
     }

@@ -49,8 +49,33 @@ impl CollectionConfig {
             self.prepare_prefetches(request)?;
         }
         self.prepare_target(request)?;
+        self.prepare_sparse_parameters(request)?;
         self.validate_projection(&request.projection)?;
         self.prepare_filter(&mut request.filter)
+    }
+
+    fn prepare_sparse_parameters(&self, request: &mut QueryRequest) -> Result<()> {
+        let name = &request.vector_name;
+        let params = self.vectors.get(name).and_then(|params| params.sparse);
+        let unsupported_kind = match request.target {
+            QueryTarget::Mmr { .. } => Some("`mmr`"),
+            QueryTarget::Examples(_) => Some("`best_score`, `sum_scores`, `discover` or `context`"),
+            _ => None,
+        };
+        if let Some((kind, _)) = unsupported_kind.zip(params) {
+            return Err(Error::Unsupported(format!(
+                "liveshard does not support {kind} with the sparse vector {name:?}"
+            )));
+        }
+        match &mut request.idf_corpus {
+            None => Ok(()),
+            Some(corpus) if params.is_some_and(|params| params.has_idf) => {
+                self.prepare_filter(corpus)
+            }
+            Some(_) => Err(Error::InvalidInput(format!(
+                "`params.idf` needs a sparse vector with the `idf` modifier, got vector {name:?}"
+            ))),
+        }
     }
 
     fn prepare_prefetches(&self, request: &mut QueryRequest) -> Result<()> {

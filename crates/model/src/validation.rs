@@ -48,7 +48,15 @@ impl CreateCollection {
         for (name, params) in &self.vectors {
             limits::VECTOR_NAME_BYTE_COUNT.check_value(name.len())?;
             validate_path_segment("vector name", name)?;
-            limits::DIMENSION.check_value(params.dimension)?;
+            match params.sparse {
+                None => limits::DIMENSION.check_value(params.dimension)?,
+                Some(sparse) if *params == VectorParams::from_sparse(sparse) => {}
+                Some(_) => {
+                    return Err(Error::InvalidInput(format!(
+                        "sparse vector {name:?} must have the size 0 and the distance Dot, got {params:?}"
+                    )));
+                }
+            }
         }
         if let Some(shard_count) = self.shard_count {
             limits::SHARD_COUNT.check_value(shard_count as usize)?;
@@ -223,20 +231,32 @@ impl CollectionConfig {
         owner: std::fmt::Arguments<'_>,
     ) -> Result<()> {
         let params = self.get_vector_params(name)?;
-        if vector.len() != params.dimension {
+        if vector.as_sparse().is_some() != params.sparse.is_some() {
+            let [expected, actual] = match params.sparse {
+                Some(_) => ["sparse", "dense"],
+                None => ["dense", "sparse"],
+            };
+            return Err(Error::InvalidInput(format!(
+                "vector {name:?} of {owner} must be {expected}, got a {actual} vector"
+            )));
+        }
+        if !params.is_vector_compatible(vector) {
             return Err(Error::InvalidInput(format!(
                 "Vector dimension error: expected dim: {}, got {} in vector {name:?} of {owner}",
                 params.dimension,
                 vector.len()
             )));
         }
-        let norm = compute_norm(vector);
+        let components = vector.as_sparse().map_or(&**vector, |sparse| sparse.values);
+        let norm = compute_norm(components);
         if !norm.is_finite()
-            && let Some(index) = vector.iter().position(|component| !component.is_finite())
+            && let Some(index) = components
+                .iter()
+                .position(|component| !component.is_finite())
         {
             return Err(Error::InvalidInput(format!(
                 "component {index} of vector {name:?} of {owner} must be a finite float32, got {}",
-                vector[index]
+                components[index]
             )));
         }
         if params.distance != Distance::Cosine {

@@ -10,6 +10,7 @@ fn create_config(distance: Distance) -> CollectionConfig {
             VectorParams {
                 dimension: 2,
                 distance,
+                sparse: None,
             },
         )]
         .into(),
@@ -159,6 +160,7 @@ fn invalid_collections_name_the_limit() {
                 VectorParams {
                     dimension,
                     distance: Distance::Dot,
+                    sparse: None,
                 },
             )]
             .into(),

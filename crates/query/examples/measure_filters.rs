@@ -29,6 +29,7 @@ const QUERY_COUNT: u64 = 1_000;
 const PARAMS: VectorParams = VectorParams {
     dimension: 384,
     distance: Distance::Cosine,
+    sparse: None,
 };
 
 #[derive(Parser)]

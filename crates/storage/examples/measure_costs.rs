@@ -39,6 +39,7 @@ async fn main() -> Result<()> {
     let params = VectorParams {
         dimension: get_argument(2)?.parse()?,
         distance: Distance::Dot,
+        sparse: None,
     };
     let data_directory = tempfile::tempdir()?;
     let context = StorageContext::open(

@@ -12,6 +12,7 @@ pub fn create_collection_request(shard_count: u32, replication_factor: u32) -> C
     let params = VectorParams {
         dimension: DIMENSION,
         distance: Distance::Euclid,
+        sparse: None,
     };
     CreateCollection {
         vectors: [(VectorName::new(), params)].into(),

@@ -28,6 +28,7 @@ async fn create_collection(cluster: TestCluster, distance: Distance) -> TestClus
     let params = VectorParams {
         dimension: DIMENSION,
         distance,
+        sparse: None,
     };
     cluster
         .retry_request(|node| async move {

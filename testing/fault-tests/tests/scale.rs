@@ -111,6 +111,7 @@ fn concurrent_searches_on_30_nodes_each_get_their_own_complete_result() {
         let searches = (0..100_u8).map(async |index| {
             let position = f32::from(index) - 9.9;
             let query = QueryRequest {
+                idf_corpus: None,
                 target: QueryTarget::from_vector(create_vector(position)),
                 prefetches: Vec::new(),
                 vector_name: VectorName::new(),

@@ -184,6 +184,7 @@ fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, Vec
     let params = VectorParams {
         dimension: config.size as usize,
         distance,
+        sparse: None,
     };
     let tuning = VectorTuning {
         hnsw_config: config.hnsw_config,

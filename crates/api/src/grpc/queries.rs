@@ -123,6 +123,7 @@ fn decode_query(request: proto::QueryPoints) -> Result<Query> {
             .query
             .map_or(Ok(QueryTarget::IdOrder), decode_target)?,
         prefetches: Vec::new(),
+        idf_corpus: None,
         vector_name: request.using.unwrap_or_default(),
         filter: decode_optional_filter(request.filter)?,
         limit: request.limit.map_or(DEFAULT_LIMIT, |limit| limit as usize),

@@ -167,6 +167,7 @@ pub fn decode_query(body: QueryBody) -> Result<Query> {
         offset: body.offset.unwrap_or(0),
         score_threshold: body.score_threshold,
         effort: select_search_effort(params.exact, params.hnsw_ef),
+        idf_corpus: None,
         projection: Projection {
             payload: unwrap_optional(body.with_payload),
             vectors: unwrap_optional(body.with_vector),

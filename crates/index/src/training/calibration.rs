@@ -265,6 +265,7 @@ mod tests {
         let params = VectorParams {
             dimension: 64,
             distance: Distance::Dot,
+            sparse: None,
         };
         let mut random = ChaCha8Rng::seed_from_u64(1);
         let centers = Vec::from_iter((0..50 * 64).map(|_| random.random_range(-170.0..170.0)));

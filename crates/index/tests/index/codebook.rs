@@ -153,6 +153,7 @@ fn sample_memory_is_bounded() {
     let params = VectorParams {
         dimension: 1536,
         distance: Distance::Cosine,
+        sparse: None,
     };
     let sample = TrainingSample::new(params, 2_000_000_000, 1);
     assert!(sample.get_target_count() * params.dimension <= 1 << 30);

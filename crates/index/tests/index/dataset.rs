@@ -45,6 +45,7 @@ impl Dataset {
             params: VectorParams {
                 dimension: vectors[0].len(),
                 distance,
+                sparse: None,
             },
             vectors,
             queries,

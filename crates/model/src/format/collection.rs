@@ -2,8 +2,8 @@
 
 use super::define_format;
 use crate::{
-    CollectionConfig, Distance, FieldSchema, FieldType, PayloadSchema, TextParams, Tokenizer,
-    TuningParams, UpdateCollection, VectorParams, VectorSchema,
+    CollectionConfig, Distance, FieldSchema, FieldType, PayloadSchema, SparseParams, TextParams,
+    Tokenizer, TuningParams, UpdateCollection, VectorParams, VectorSchema,
 };
 
 define_format!(CollectionConfig {
@@ -21,6 +21,15 @@ define_format!(VectorParams {
     positional {
         dimension: usize,
         distance: Distance,
+    }
+    tagged {
+        sparse: Option<SparseParams>,
+    }
+});
+
+define_format!(SparseParams {
+    positional {
+        has_idf: bool,
     }
     tagged {}
 });

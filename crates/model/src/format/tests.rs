@@ -152,3 +152,14 @@ fn later_vector_kinds_share_a_container_with_released_vectors() {
     assert_eq!(convert_value(&vectors[3]), Ok(released_vector));
     assert_eq!(postcard::from_bytes(expected), Ok(vectors));
 }
+
+#[test]
+fn sparse_vector_has_its_golden_bytes() {
+    let vector = Vector::from_sparse(&[u32::MAX, 7], &[1.0, 2.0]).unwrap();
+    let expected = b"\x01\0\0\x14\x02\0\0\0\x07\0\0\0\xff\xff\xff\xff\0\0\0\x40\0\0\x80\x3f";
+    assert_eq!(postcard::to_stdvec(&vector).unwrap(), expected);
+    assert_eq!(postcard::from_bytes(expected), Ok(vector));
+    let mut unsorted = *expected;
+    unsorted[8..12].fill(0xff);
+    assert!(postcard::from_bytes::<Vector>(&unsorted).is_err());
+}

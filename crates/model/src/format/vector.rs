@@ -5,14 +5,14 @@
 //! | Dense `f32` | A byte string of little-endian components |
 //! | Any other, since cluster version 4 | The byte string `KIND_MARKER`, then a `VectorKind` |
 
-use std::{fmt, marker::PhantomData};
+use std::{fmt, marker::PhantomData, sync::Arc};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
 
-use crate::Vector;
+use crate::{SparseVector, Vector};
 
 /// Its length is no multiple of 4, so every earlier release refuses it.
 const KIND_MARKER: &[u8] = &[0];
@@ -24,21 +24,42 @@ const _: () = assert!(
 
 /// The stored kinds other than dense `f32`. Append a variant for each, which borrows its arrays.
 #[derive(Serialize, Deserialize)]
-enum VectorKind {}
+enum VectorKind<'a> {
+    /// The little-endian words of a `SparseVector`.
+    Sparse(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+}
+
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
 
 impl Serialize for Vector {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        StoredVector::<VectorKind>::Float32(bytemuck::cast_slice(self)).serialize(serializer)
+        let bytes = bytemuck::cast_slice(self);
+        match self.as_sparse() {
+            None => StoredVector::Float32(bytes),
+            Some(_) => StoredVector::Other(VectorKind::Sparse(bytes)),
+        }
+        .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Vector {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let StoredVector::Float32(bytes) = StoredVector::<VectorKind>::deserialize(deserializer)?;
-        match bytes.as_chunks() {
-            (chunks, []) => Ok(chunks.iter().copied().map(f32::from_le_bytes).collect()),
-            _ => Err(Error::invalid_length(bytes.len(), &"a multiple of 4")),
+        let (bytes, is_sparse) = match StoredVector::deserialize(deserializer)? {
+            StoredVector::Float32(bytes) => (bytes, false),
+            StoredVector::Other(VectorKind::Sparse(bytes)) => (bytes, true),
+        };
+        let (chunks, []) = bytes.as_chunks() else {
+            return Err(Error::invalid_length(bytes.len(), &"a multiple of 4"));
+        };
+        let words: Arc<[f32]> = chunks.iter().copied().map(f32::from_le_bytes).collect();
+        if is_sparse && SparseVector::parse_words(&words).is_none() {
+            return Err(Error::custom(
+                "expected a sparse vector with ascending indexes",
+            ));
         }
+        Ok(Self::from_words(words, is_sparse))
     }
 }
 

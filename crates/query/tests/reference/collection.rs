@@ -59,6 +59,7 @@ impl Collection {
         let params = VectorParams {
             dimension,
             distance,
+            sparse: None,
         };
         let schema = [(String::new(), params), ("image".into(), params)].into();
         let mut stores = Vec::new();
@@ -198,6 +199,7 @@ impl Collection {
         let params = VectorParams {
             dimension: self.dimension,
             distance: self.distance,
+            sparse: None,
         };
         let mut sample = TrainingSample::new(params, self.points.len() as u64, self.log_index);
         let vectors = self

@@ -15,6 +15,7 @@ fn create_codebook() -> Codebook {
     let params = VectorParams {
         dimension: 300,
         distance: Distance::Dot,
+        sparse: None,
     };
     let tails = json!({"cosine_deviation": 4.0, "max_point_length": 5.0, "max_query_length": 6.0});
     convert_json(json!({

@@ -72,6 +72,7 @@ fn create_config() -> CollectionConfig {
     let vectors = [Cosine, Dot, Euclid, Manhattan].map(|distance| VectorParams {
         dimension: 768,
         distance,
+        sparse: None,
     });
     CollectionConfig {
         vectors: ('a'..).map(String::from).zip(vectors).collect(),

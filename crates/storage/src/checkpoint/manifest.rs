@@ -193,6 +193,7 @@ mod tests {
         let params = VectorParams {
             dimension: 768,
             distance: Distance::Dot,
+            sparse: None,
         };
         let log = LogEntry {
             files: vec![(file.hash, 3)],

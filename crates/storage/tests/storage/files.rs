@@ -101,6 +101,7 @@ fn checkpoint_after_replacing_one_percent_of_points_shares_most_bytes() {
     let params = VectorParams {
         dimension: 384,
         distance: Distance::Dot,
+        sparse: None,
     };
     let (hash, codebook) = create_codebook(params, 0);
     run_simulation(2, async |simulation| {

@@ -16,6 +16,7 @@ const POINT_COUNT: u64 = 50_000 / SCALE_DIVISOR;
 const PARAMS: VectorParams = VectorParams {
     dimension: 256,
     distance: Distance::Euclid,
+    sparse: None,
 };
 
 /// Single increments exceed 10% once compaction starts. See `journal/decisions/backup-store.md`.

@@ -17,6 +17,7 @@ pub const VECTOR_NAMES: [&str; 2] = ["", "image"];
 const PARAMS: VectorParams = VectorParams {
     dimension: 16,
     distance: Distance::Euclid,
+    sparse: None,
 };
 
 pub static CODEBOOKS: LazyLock<[(ContentHash, Codebook); 2]> =

@@ -26,6 +26,7 @@ pub const MAINTENANCE_DURATION: Duration = Duration::from_secs(30);
 const PARAMS: VectorParams = VectorParams {
     dimension: 4,
     distance: Distance::Dot,
+    sparse: None,
 };
 
 pub struct Sample {
