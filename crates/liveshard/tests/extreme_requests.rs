@@ -247,7 +247,7 @@ async fn large_searches_on_a_wide_cluster_stay_within_the_memory_limit() {
             200
         );
     }
-    // The small searches make the nodes delegate.
+    // The small searches exhaust the budget of frames, so that the large ones are batched.
     for (limit, round_count, client_count) in [(10, 200, 12), (100, 1, 48)].repeat(3) {
         let query = json!({"query": [1, 2], "limit": limit, "with_payload": limit == 100});
         let clients = urls.iter().cycle().take(client_count).map(async |url| {

@@ -25,14 +25,14 @@ use liveshard_runtime::{
     RequestScope,
     request_scope::{TemporaryMemory, is_request_expensive},
 };
-use liveshard_transport::RpcError;
+use liveshard_transport::{FrameBudget, RpcError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     memory_retry::MemoryRetry,
     operations::ReadOperation,
-    remote_part::{PROGRESS_INTERVAL, RemotePart},
+    remote_part::{PROGRESS_INTERVAL, RemotePart, measure_encoding},
     serving::{ReadRefusal, ReadShards, ReplicaFailure, read_local_shards},
     shard_reader::ShardReader,
 };
@@ -64,12 +64,13 @@ pub async fn read_shards<O: ReadOperation>(
         reader,
         resolved,
         operation: Arc::new(operation),
+        frame_budget: (reader.read_router).get_frame_budget(&resolved.collection.config),
         hedged_node_ids: Mutex::default(),
     };
     let (mut backoff, memory_retry) = (ShardBackoff::default(), MemoryRetry::new());
     let mut is_retry = false;
     loop {
-        let result = fan_out.cover_shards(shard_ids, &[]).await;
+        let result = fan_out.attempt_read(shard_ids).await;
         let hedged_node_ids = std::mem::take(&mut *fan_out.hedged_node_ids.lock());
         let has_repeated_parts = std::mem::take(&mut is_retry) || !hedged_node_ids.is_empty();
         let (shard_id, cause) = match result {
@@ -173,6 +174,8 @@ impl Exclusion {
 struct Attempt {
     /// `None` on the coordinator's own node.
     remote_part: Option<Arc<RemotePart>>,
+    /// `None` for a hedge or a retry, which waits for no batch.
+    frame_budget: Option<FrameBudget>,
     has_failed: AtomicBool,
 }
 
@@ -193,11 +196,30 @@ struct FanOut<'a, O> {
     reader: &'a ShardReader,
     resolved: &'a ResolvedCollection,
     operation: Arc<O>,
+    /// `None` unless the collection's reads are wide.
+    frame_budget: Option<FrameBudget>,
     /// The slow nodes whose shards the current attempt has also requested from other nodes.
     hedged_node_ids: Mutex<BTreeSet<NodeId>>,
 }
 
 impl<O: ReadOperation> FanOut<'_, O> {
+    async fn attempt_read(&self, shard_ids: &[ShardId]) -> StepResult<O::Output> {
+        let read = self.cover_shards(shard_ids, &[]);
+        let Some(budget) = self.frame_budget.filter(|_| self.is_hedged()) else {
+            return read.await;
+        };
+        // A later phase is small, and must not wait behind the requests that have arrived since.
+        if self.operation.get_pinned_node().is_some() {
+            return read.await;
+        }
+        let part_count = shard_ids.len().min(budget.peer_count as usize);
+        // The calls report a failure to encode.
+        let request_bytes = measure_encoding(&self.operation).unwrap_or_default();
+        (self.reader.in_flight_limit)
+            .run_read(part_count, request_bytes, read)
+            .await
+    }
+
     /// The recursion ends because each level adds an exclusion.
     fn cover_shards<'a>(
         &'a self,
@@ -249,7 +271,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
         };
         self.reader
             .read_router
-            .assign_shards(&collection, shard_ids, is_excluded)
+            .assign_shards(&collection, shard_ids, self.is_hedged(), is_excluded)
             .map_err(|shard_id| {
                 let cause = find_exclusions(shard_id).find_map(|exclusion| exclusion.cause.clone());
                 StepError::NoReplica {
@@ -268,11 +290,14 @@ impl<O: ReadOperation> FanOut<'_, O> {
         let is_remote = assignment.node_id != self.reader.transport.get_node_id();
         let attempt = Attempt {
             remote_part: is_remote.then(RemotePart::new),
+            frame_budget: self.frame_budget.filter(|_| exclusions.is_empty()),
             has_failed: AtomicBool::new(false),
         };
         let mut primary = pin!(self.read_with_failover(assignment, exclusions, &attempt));
         if self.is_hedged() {
-            if let Ok(result) = timeout(router.get_hedge_delay(), &mut primary).await {
+            let flush_interval = attempt.frame_budget.map(|budget| budget.flush_interval);
+            let hedge_delay = router.get_hedge_delay() + flush_interval.unwrap_or_default();
+            if let Ok(result) = timeout(hedge_delay, &mut primary).await {
                 return result;
             }
             if self.is_hedged() && router.try_spend_hedge_tokens() {
@@ -420,7 +445,8 @@ impl<O: ReadOperation> FanOut<'_, O> {
             (Instant::now(), read_router.track_read(assignment.node_id));
         let output = match &attempt.remote_part {
             Some(part) => {
-                part.read_shards(&self.reader.remote_parts, assignment.node_id, request)
+                let (parts, node_id) = (&self.reader.remote_parts, assignment.node_id);
+                part.read_shards(parts, node_id, request, attempt.frame_budget)
                     .await?
             }
             None => read_local_shards(&self.reader.server, &request).await?,

@@ -1,9 +1,8 @@
 //! Linearizable reads that cover each shard exactly once (G2, G9).
 
-mod coalescing;
-mod delegation;
 mod fan_out;
 mod groups;
+mod in_flight_limit;
 mod joined_hits;
 mod memory_retry;
 mod mmr;
@@ -21,6 +20,7 @@ mod search_dispatch;
 mod serving;
 mod shard_groups;
 mod shard_reader;
+mod view_loads;
 
 pub use fan_out::read_shards;
 pub use groups::query_groups;

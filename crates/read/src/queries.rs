@@ -167,8 +167,8 @@ pub(crate) async fn execute_queries(
         return Ok(results);
     }
     let search_counts = Vec::from_iter(merges.iter().map(|(_, _, plan, _)| plan.count_searches()));
-    let search_results = run_searches(executor, resolved, searches, &search_counts).await?;
-    let mut outputs = search_results.rankings.into_iter();
+    let rankings = run_searches(executor, resolved, searches, &search_counts).await?;
+    let mut outputs = rankings.into_iter();
     let (mut lookups, mut joined_pages) = (Vec::new(), Vec::new());
     for (index, search, plan, reranking) in merges {
         let rankings = &outputs.as_slice()[..plan.count_searches()];
@@ -181,7 +181,7 @@ pub(crate) async fn execute_queries(
             lookups.push(lookup);
         }
         if let Some(versions) = versions
-            && !(search_results.is_one_read && page.missing_ids.is_empty())
+            && !page.missing_ids.is_empty()
         {
             joined_pages.push((index, search, plan, page, versions));
             continue;
@@ -200,9 +200,7 @@ pub(crate) async fn execute_queries(
         true => Vec::new(),
         false => {
             let search_counts = vec![1; lookups.len()];
-            Box::pin(run_searches(executor, resolved, lookups, &search_counts))
-                .await?
-                .rankings
+            Box::pin(run_searches(executor, resolved, lookups, &search_counts)).await?
         }
     }
     .into_iter();
@@ -216,7 +214,7 @@ pub(crate) async fn execute_queries(
             let searches = create_searches(resolved, &plan, &search, &Projection::default());
             let results =
                 run_searches(executor, resolved, searches, &[plan.count_searches()]).await?;
-            Ok(HitVersions::from_rankings(&results.rankings))
+            Ok(HitVersions::from_rankings(&results))
         };
         results[index] = Box::pin(result.select_consistent_hits(repeated_searches)).await?;
     }

@@ -4,17 +4,13 @@ use std::sync::Arc;
 
 use liveshard_storage::StorageContext;
 
-use crate::{
-    delegation::SearchDelegator, repeated_search::RepeatedSearch, search::Search,
-    shard_reader::ShardReader,
-};
+use crate::{repeated_search::RepeatedSearch, search::Search, shard_reader::ShardReader};
 
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
 pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
     #[expect(dead_code, reason = "holds the codebooks for planned searches")]
     pub(crate) storage: Arc<StorageContext>,
-    pub(crate) delegator: Arc<SearchDelegator>,
 }
 
 impl QueryExecutor {
@@ -22,10 +18,6 @@ impl QueryExecutor {
     pub fn start(reader: Arc<ShardReader>, storage: Arc<StorageContext>) -> Arc<Self> {
         reader.register_operation::<Search>();
         reader.register_operation::<RepeatedSearch>();
-        Arc::new(Self {
-            delegator: SearchDelegator::start(reader.clone()),
-            reader,
-            storage,
-        })
+        Arc::new(Self { reader, storage })
     }
 }

@@ -16,20 +16,23 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::OptionFuture};
 use liveshard_model::{Error, NodeId, Result, limits::ResultSize};
 use liveshard_routing::register_handler;
 use liveshard_runtime::{
     RequestScope, Runtime,
     request_scope::{charge_memory, release_memory, reserve_memory, reserve_temporary_memory},
 };
-use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
+use liveshard_transport::{FrameBudget, Rpc, RpcError, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     operations::ReadOperation,
-    serving::{ReadRefusal, ReadServer, ReadShards, read_local_shards},
+    serving::{
+        LoadedViews, ReadRefusal, ReadServer, ReadShards, join_view_load, read_local_shards,
+        run_operation,
+    },
 };
 
 pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -149,16 +152,20 @@ impl RemotePart {
         self.has_progress.swap(false, Relaxed)
     }
 
-    /// On success, the caller's scope holds the memory of the output.
+    /// With a `frame_budget`, the call may wait for a batch. On success, the caller's scope holds the
+    /// memory of the output.
     pub async fn read_shards<O: ReadOperation>(
         self: &Arc<Self>,
         remote_parts: &RemoteParts,
         node_id: NodeId,
         request: ReadShards<O>,
+        frame_budget: Option<FrameBudget>,
     ) -> Result<O::Output, ReadRefusal> {
         // A hedge, or the failure of another part, cancels this call.
         scopeguard::defer! { self.release_reservation(); }
-        let result = self.call_node(remote_parts, node_id, request).await;
+        let result = self
+            .call_node(remote_parts, node_id, request, frame_budget)
+            .await;
         let size = ResultSize::default();
         if let Ok(output) = &result {
             O::measure_output(output, &size)?;
@@ -182,6 +189,7 @@ impl RemotePart {
         remote_parts: &RemoteParts,
         node_id: NodeId,
         request: ReadShards<O>,
+        frame_budget: Option<FrameBudget>,
     ) -> Result<O::Output, ReadRefusal> {
         let RemoteParts {
             transport,
@@ -201,9 +209,11 @@ impl RemotePart {
                 .call(node_id, &ReadPart::<O, true>::new(part_id, request))
                 .await
         } else {
-            transport
-                .call(node_id, &ReadPart::<O, false>::new(part_id, request))
-                .await
+            let part = ReadPart::<O, false>::new(part_id, request);
+            match frame_budget {
+                Some(budget) => transport.call_in_batch(node_id, &part, budget).await,
+                None => transport.call(node_id, &part).await,
+            }
         };
         if let Some(output) = response?? {
             return Ok(output);
@@ -256,7 +266,7 @@ impl Drop for RemotePart {
     }
 }
 
-fn measure_encoding(value: &impl Serialize) -> Result<usize, RpcError> {
+pub(crate) fn measure_encoding(value: &impl Serialize) -> Result<usize, RpcError> {
     Ok(postcard::serialize_with_flavor(
         value,
         postcard::ser_flavors::Size::default(),
@@ -276,7 +286,12 @@ pub(crate) fn register_part_handler<O: ReadOperation>(
             part_id: part.part_id,
             reserved_bytes: AtomicUsize::default(),
         };
-        Arc::new(coordinator).serve_part(part)
+        // An expensive part must not hold its views while it waits for memory.
+        let views = (!part.is_expensive).then(|| join_view_load(&server, &part.request));
+        async move {
+            let views = OptionFuture::from(views).await.transpose()?;
+            Arc::new(coordinator).serve_part(part, views).await
+        }
     });
 }
 
@@ -293,6 +308,7 @@ impl Coordinator {
     async fn serve_part<O: ReadOperation>(
         self: Arc<Self>,
         part: ReadPart<O, false>,
+        views: Option<LoadedViews>,
     ) -> Result<Option<O::Output>, ReadRefusal> {
         let coordinator = self.clone();
         let scope = RequestScope::with_admission(
@@ -305,7 +321,7 @@ impl Coordinator {
         }
         tokio::select! {
             biased;
-            result = scope.run_request(self.clone().execute_part(part, scope.clone())) => result,
+            result = scope.run_request(self.clone().execute_part(part, views, scope.clone())) => result,
             error = self.report_progress(&scope) => Err(error.into()),
             () = self.detect_memory_wait(&scope) => Err(ReadRefusal::MemoryTimeout),
         }
@@ -314,6 +330,7 @@ impl Coordinator {
     async fn execute_part<O: ReadOperation>(
         self: Arc<Self>,
         part: ReadPart<O, false>,
+        views: Option<LoadedViews>,
         scope: Arc<RequestScope>,
     ) -> Result<Option<O::Output>, ReadRefusal> {
         if part.is_expensive {
@@ -321,7 +338,11 @@ impl Coordinator {
             let filter_bytes = MAX_DECODED_FILTER_BYTES.min(DECODED_FILTER_FACTOR * byte_count);
             reserve_memory(2 * byte_count + filter_bytes).await?;
         }
-        let output = read_local_shards(&self.server, &part.request).await?;
+        let output = match views {
+            Some(views) => run_operation(&self.server, &part.request, views).await?,
+            // Boxed, so that this rare path does not enlarge the future of every read.
+            None => Box::pin(read_local_shards(&self.server, &part.request)).await?,
+        };
         let client_count = part.request.operation.count_clients();
         if scope.get_reserved_bytes() <= MAX_RESPONSE_BYTES.min(CHUNK_BYTES * client_count) {
             return Ok(Some(output));

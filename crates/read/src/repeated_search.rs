@@ -45,7 +45,6 @@ async fn complete_rankings(
     resolved: &ResolvedCollection,
     requests: &[SearchRequest],
     rankings: &mut [Ranking],
-    is_coalesced: bool,
 ) -> CollectionResult<()> {
     let truncated_requests = (requests.iter().zip(&*rankings))
         .filter(|(_, ranking)| !ranking.is_complete)
@@ -53,7 +52,7 @@ async fn complete_rankings(
     let full_search = Search {
         requests: truncated_requests.collect(),
         shard_count: None,
-        is_coalesced,
+        is_coalesced: false,
     };
     let full_requests = full_search.requests.clone();
     // The positions of an exact search do not depend on its limit.
@@ -67,7 +66,7 @@ async fn complete_rankings(
             reduced_search: Search {
                 requests: id_requests.collect(),
                 shard_count: Some(resolved.collection.config.shard_count),
-                is_coalesced,
+                is_coalesced: false,
             },
             full_search,
         };
@@ -134,13 +133,12 @@ pub(crate) async fn search_all_shards(
     resolved: &ResolvedCollection,
     requests: Arc<[SearchRequest]>,
     search_counts: &[usize],
-    is_coalesced: bool,
 ) -> CollectionResult<Vec<Vec<ScoredRecord>>> {
     debug_assert_eq!(search_counts.iter().sum::<usize>(), requests.len());
     let operation = Search {
         requests: requests.clone(),
         shard_count: Some(resolved.collection.config.shard_count),
-        is_coalesced,
+        is_coalesced: false,
     };
     let outputs = read_all_shards(reader, resolved, operation).await?;
     let (mut rankings, mut start_index) = (merge_rankings(outputs, &requests), 0);
@@ -149,7 +147,7 @@ pub(crate) async fn search_all_shards(
         start_index = range.end;
         let (requests, rankings) = (&requests[range.clone()], &mut rankings[range]);
         if rankings.iter().any(|ranking| !ranking.is_complete) {
-            let repetition = complete_rankings(reader, resolved, requests, rankings, is_coalesced);
+            let repetition = complete_rankings(reader, resolved, requests, rankings);
             Box::pin(repetition).await?;
         }
     }

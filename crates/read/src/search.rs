@@ -21,7 +21,7 @@ pub(crate) struct Search {
     pub requests: Arc<[SearchRequest]>,
     /// The collection's shard count, if nodes may reduce the limits.
     pub shard_count: Option<u32>,
-    /// Whether the requests are short ones of different clients.
+    /// Whether the requests are short ones of different clients. Only release 0.3.0 sends those.
     pub is_coalesced: bool,
 }
 

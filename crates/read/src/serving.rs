@@ -10,6 +10,7 @@ use std::{
 
 use liveshard_cluster::Cluster;
 use liveshard_model::{CollectionId, Error, GlobalShardId, MapVersion, ShardId};
+use liveshard_query::GroupedViews;
 use liveshard_replica::ShardReplica;
 use liveshard_replication::{BarrierError, Replication};
 use liveshard_routing::may_be_replaced;
@@ -25,7 +26,11 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{operations::ReadOperation, shard_groups::load_grouped_views};
+use crate::{
+    operations::ReadOperation,
+    shard_groups::load_grouped_views,
+    view_loads::{LoadKey, SharedLoads},
+};
 
 /// Longer than a failover. After it, the coordinator tries another replica.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,7 +50,7 @@ pub(crate) struct ReadShards<O> {
 }
 
 /// A node serves all the requested shards or none.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReadRefusal {
     StaleMap {
         minimum_version: MapVersion,
@@ -88,6 +93,7 @@ pub(crate) struct ReadServer {
     replication: Replication,
     reconciler: Reconciler,
     read_queue: ReadQueue,
+    view_loads: SharedLoads<Result<LoadedViews, ReadRefusal>>,
 }
 
 impl ReadServer {
@@ -99,6 +105,7 @@ impl ReadServer {
     ) -> Arc<Self> {
         Arc::new(Self {
             read_queue: ReadQueue::new(&runtime),
+            view_loads: SharedLoads::new(),
             runtime,
             cluster,
             replication,
@@ -157,14 +164,46 @@ impl ReadQueue {
     }
 }
 
+#[derive(Clone)]
+pub(crate) struct LoadedViews {
+    views: GroupedViews,
+    /// The views do not serve a request that was resolved with an older map.
+    minimum_version: MapVersion,
+}
+
 pub(crate) async fn read_local_shards<O: ReadOperation>(
     server: &ReadServer,
     request: &ReadShards<O>,
 ) -> Result<O::Output, ReadRefusal> {
-    let replicas = find_replicas(server, request)?;
-    let node_id = server.cluster.get_node_id();
-    if request.operation.get_pinned_node() != Some(node_id) {
-        pass_read_barrier(server, &request.shard_ids, &replicas).await?;
+    let views = load_views(server, create_load_key(server, request)).await?;
+    run_operation(server, request, views).await
+}
+
+fn create_load_key<O: ReadOperation>(server: &ReadServer, request: &ReadShards<O>) -> LoadKey {
+    LoadKey {
+        collection_id: request.collection_id,
+        shard_ids: request.shard_ids.clone(),
+        has_barrier: request.operation.get_pinned_node() != Some(server.cluster.get_node_id()),
+    }
+}
+
+/// Loads the views for `request` together with the other parts that have arrived. The result must be
+/// polled outside a `RequestScope`, so that no part waits for a low-priority thread.
+pub(crate) fn join_view_load<O: ReadOperation>(
+    server: &Arc<ReadServer>,
+    request: &ReadShards<O>,
+) -> impl Future<Output = Result<LoadedViews, ReadRefusal>> + use<O> {
+    let (key, owned_server) = (create_load_key(server, request), server.clone());
+    (server.view_loads).join_load(
+        key,
+        |key| async move { load_views(&owned_server, key).await },
+    )
+}
+
+async fn load_views(server: &ReadServer, key: LoadKey) -> Result<LoadedViews, ReadRefusal> {
+    let replicas = find_replicas(server, &key)?;
+    if key.has_barrier {
+        pass_read_barrier(server, &key.shard_ids, &replicas).await?;
     }
     if !is_request_expensive() {
         server.read_queue.yield_to_executor(&server.runtime).await;
@@ -174,18 +213,33 @@ pub(crate) async fn read_local_shards<O: ReadOperation>(
         .map(|replica| replica.get_minimum_map_version())
         .max()
         .unwrap_or_default();
-    if request.map_version < minimum_version {
-        return Err(ReadRefusal::StaleMap { minimum_version });
-    }
     let views = load_grouped_views(
-        node_id,
+        server.cluster.get_node_id(),
         server
             .cluster
             .load_map()
             .collections
-            .get(&request.collection_id),
+            .get(&key.collection_id),
         replicas,
     );
+    server.runtime.pass_failpoint("node.load_views").await;
+    Ok(LoadedViews {
+        views,
+        minimum_version,
+    })
+}
+
+pub(crate) async fn run_operation<O: ReadOperation>(
+    server: &ReadServer,
+    request: &ReadShards<O>,
+    LoadedViews {
+        views,
+        minimum_version,
+    }: LoadedViews,
+) -> Result<O::Output, ReadRefusal> {
+    if request.map_version < minimum_version {
+        return Err(ReadRefusal::StaleMap { minimum_version });
+    }
     let mut _permit = None;
     if request.operation.is_exact_search() {
         _permit = server.read_queue.admit_exact_search().await;
@@ -224,14 +278,14 @@ async fn pass_read_barrier(
     Ok(())
 }
 
-fn find_replicas<O>(
+fn find_replicas(
     server: &ReadServer,
-    request: &ReadShards<O>,
+    key: &LoadKey,
 ) -> Result<Vec<Arc<ShardReplica>>, ReadRefusal> {
     let table = server.reconciler.load_table();
-    let outcomes = request.shard_ids.iter().map(|&shard_id| {
+    let outcomes = key.shard_ids.iter().map(|&shard_id| {
         let replica = table.get(&GlobalShardId {
-            collection_id: request.collection_id,
+            collection_id: key.collection_id,
             shard_id,
         });
         replica
@@ -239,7 +293,7 @@ fn find_replicas<O>(
             .cloned()
             .ok_or(ReplicaFailure::NotCaughtUp)
     });
-    collect_outcomes(&request.shard_ids, outcomes)
+    collect_outcomes(&key.shard_ids, outcomes)
 }
 
 /// Returns one value per shard, or every failure.

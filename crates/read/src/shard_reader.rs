@@ -10,6 +10,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 
 use crate::{
+    in_flight_limit::InFlightLimit,
     operations::{
         CollectStatistics, Count, CountFacets, CountUuidFacets, FindIds, FindVersions, OrderPoints,
         ReadOperation, Retrieve, Sample, Scroll, SearchByExamples,
@@ -24,6 +25,7 @@ pub struct ShardReader {
     pub(crate) transport: Transport,
     pub(crate) cluster: Cluster,
     pub(crate) read_router: ReadRouter,
+    pub(crate) in_flight_limit: InFlightLimit,
     pub(crate) server: Arc<ReadServer>,
     pub(crate) remote_parts: Arc<RemoteParts>,
 }
@@ -39,6 +41,7 @@ impl ShardReader {
     ) -> Arc<Self> {
         let reader = Arc::new(Self {
             read_router: ReadRouter::new(transport.clone()),
+            in_flight_limit: InFlightLimit::new(),
             server: ReadServer::new(runtime.clone(), cluster.clone(), replication, reconciler),
             remote_parts: RemoteParts::start(&runtime, &transport),
             runtime,

@@ -1,6 +1,7 @@
 //! Decides where a request goes: resolves collection names in the shard map, chooses the replicas
 //! of a read, and defines the retry policy.
 
+mod kept_covers;
 mod local_data;
 mod map_confirmation;
 mod map_reads;
@@ -22,7 +23,7 @@ pub use name_resolution::{
     find_local_collection, get_placement, resolve_collection, resolve_current_collection,
 };
 pub use peer_calls::{collect_reports, register_handler};
-pub use read_router::{Assignment, PendingRead, ReadRouter, WIDE_READ_NODE_COUNT};
+pub use read_router::{Assignment, PendingRead, ReadRouter};
 pub use resolved_collection::{
     CollectionError, CollectionResult, ResolvedCollection, require_collection,
 };

@@ -4,22 +4,23 @@ use std::{collections::BTreeMap, time::Duration};
 
 use liveshard_model::{CollectionConfig, NodeId, ShardId};
 use liveshard_shard_map::Collection;
-use liveshard_transport::{PeerStatus, Transport};
+use liveshard_transport::{FrameBudget, PeerStatus, Transport};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::replica_weights::{LoadSignals, choose_candidate};
+use crate::{kept_covers::KeptCovers, replica_weights::choose_candidate};
 
 /// From this many nodes per read, messages and the slowest node matter more than scan time.
-pub const WIDE_READ_NODE_COUNT: usize = 8;
+const WIDE_READ_NODE_COUNT: usize = 8;
 /// A node that failed a read or lost to a hedge is the last choice for this many hedge delays.
 const PENALTY_FACTOR: u32 = 4;
 const MIN_PENALTY_DURATION: Duration = Duration::from_millis(20);
 const MAX_PENALTY_DURATION: Duration = Duration::from_millis(250);
-/// The number of reads over which the latency of one node is averaged.
-const NODE_WINDOW_READ_COUNT: f64 = 8.0;
-/// Bounds the effect of one stall on a node's mean, and leaves a slow node some reads to recover by.
-const MAX_LATENCY_RATIO: f64 = 4.0;
+/// The flush interval as a multiple of the mean latency, so that frames grow as a cluster saturates.
+/// The latency includes half an interval, so a factor of 2 or more would diverge.
+const FLUSH_INTERVAL_FACTOR: f64 = 1.5;
+const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(25);
 /// A local read needs no round trip, so it is chosen unless it has this many more pending reads.
 const REMOTE_COST: u32 = 8;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
@@ -41,6 +42,15 @@ pub struct Assignment {
     pub shard_ids: Vec<ShardId>,
 }
 
+/// How a read chooses among the replicas of a shard.
+#[derive(Clone, Copy)]
+enum Policy {
+    LeastPending,
+    /// By weights that include the pending reads, since no gauge shows a wait for a disk.
+    Random,
+    Kept,
+}
+
 pub struct ReadRouter {
     transport: Transport,
     state: Mutex<RouterState>,
@@ -50,8 +60,7 @@ pub struct ReadRouter {
 struct RouterState {
     /// A node without pending reads or a penalty has no entry.
     loads: BTreeMap<NodeId, NodeLoad>,
-    /// The `LoadSignals::latency_ratio` of each node that has served a read.
-    latency_ratios: BTreeMap<NodeId, f64>,
+    covers: KeptCovers,
     /// A Weyl sequence: a plain counter would correlate with the number of choices per read.
     rotation: u32,
     mean_latency: Duration,
@@ -80,22 +89,46 @@ impl ReadRouter {
     }
 
     /// Returns about how many nodes a read of all shards contacts.
-    pub fn estimate_node_count(&self, config: &CollectionConfig) -> usize {
+    fn estimate_node_count(&self, config: &CollectionConfig) -> usize {
         let node_count = 1 + self.transport.get_peer_count();
         (node_count / config.replication_factor as usize).min(config.shard_count as usize)
+    }
+
+    /// Returns `None` if reads of a collection with `config` contact too few nodes to be batched.
+    pub fn get_frame_budget(&self, config: &CollectionConfig) -> Option<FrameBudget> {
+        let node_count = self.estimate_node_count(config);
+        (node_count >= WIDE_READ_NODE_COUNT).then(|| FrameBudget {
+            flush_interval: (self
+                .state
+                .lock()
+                .mean_latency
+                .mul_f64(FLUSH_INTERVAL_FACTOR))
+            .clamp(MIN_FLUSH_INTERVAL, MAX_FLUSH_INTERVAL),
+            peer_count: node_count as u32,
+        })
     }
 
     /// Assigns each of `shard_ids` to exactly one node, or returns a shard with no usable replica.
     ///
     /// A read pays for each node that it contacts, so a shard goes to an already chosen node if it
-    /// can, and otherwise to its least loaded replica.
+    /// can, and otherwise to its least loaded replica. Wide reads that are `is_short` keep their
+    /// nodes, so that their parts share frames.
     pub fn assign_shards(
         &self,
         collection: &Collection,
         shard_ids: &[ShardId],
+        is_short: bool,
         is_excluded: impl Fn(NodeId, ShardId) -> bool,
     ) -> Result<Vec<Assignment>, ShardId> {
         let is_wide = self.estimate_node_count(&collection.config) >= WIDE_READ_NODE_COUNT;
+        let policy = match (is_wide, is_short) {
+            (false, _) => Policy::LeastPending,
+            (true, false) => Policy::Random,
+            (true, true) => Policy::Kept,
+        };
+        if is_wide {
+            self.state.lock().covers.refresh_snapshot(Instant::now());
+        }
         let mut assignments: Vec<Assignment> = Vec::new();
         for &shard_id in shard_ids {
             let replicas = collection.shards[shard_id.0 as usize].replicas.iter();
@@ -110,7 +143,7 @@ impl ReadRouter {
             match chosen {
                 Some(assignment) => assignment.shard_ids.push(shard_id),
                 None => {
-                    let node_id = self.choose_node(node_ids, is_wide).ok_or(shard_id)?;
+                    let node_id = self.choose_node(node_ids, policy).ok_or(shard_id)?;
                     assignments.push(Assignment {
                         node_id,
                         shard_ids: vec![shard_id],
@@ -121,12 +154,16 @@ impl ReadRouter {
         Ok(assignments)
     }
 
-    fn choose_node(&self, node_ids: impl Iterator<Item = NodeId>, is_wide: bool) -> Option<NodeId> {
+    fn choose_node(
+        &self,
+        node_ids: impl Iterator<Item = NodeId>,
+        policy: Policy,
+    ) -> Option<NodeId> {
         let mut nodes: Vec<_> = node_ids
             .map(|node_id| (node_id, self.transport.get_peer_status(node_id)))
             .filter(|(_, status)| !status.is_down)
             .collect();
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         state.rotation = state.rotation.wrapping_add(0x9e37_79b9);
         let get_load = |node_id| state.loads.get(&node_id).copied().unwrap_or_default();
         // A node that has just started needs a second to find that an unreachable peer is down.
@@ -136,21 +173,32 @@ impl ReadRouter {
         if nodes.iter().any(is_preferred) {
             nodes.retain(is_preferred);
         }
-        if is_wide {
-            let candidates = Vec::from_iter(nodes.iter().map(|&(node_id, status)| LoadSignals {
-                cpu_permille: status.gauges.cpu_permille,
-                pending_read_count: get_load(node_id).pending_read_count,
-                latency_ratio: state.latency_ratios.get(&node_id).copied().unwrap_or(1.0),
-            }));
-            let sample = f64::from(state.rotation) / 2_f64.powi(32);
-            return choose_candidate(&candidates, sample).map(|index| nodes[index].0);
+        let own_id = self.transport.get_node_id();
+        match policy {
+            Policy::Kept => {
+                let nodes = nodes.iter();
+                let nodes = nodes.map(|(node_id, status)| (*node_id, status.gauges.cpu_permille));
+                state.covers.choose_node(own_id, nodes)
+            }
+            Policy::Random => {
+                let candidates = Vec::from_iter(nodes.iter().map(|&(node_id, status)| {
+                    let mut signals =
+                        (state.covers).get_signals(node_id, status.gauges.cpu_permille);
+                    signals.pending_read_count = get_load(node_id).pending_read_count;
+                    signals
+                }));
+                let sample = f64::from(state.rotation) / 2_f64.powi(32);
+                choose_candidate(&candidates, sample).map(|index| nodes[index].0)
+            }
+            Policy::LeastPending => {
+                let first_index = ((state.rotation >> 16) as usize).checked_rem(nodes.len())?;
+                nodes.rotate_left(first_index);
+                nodes.into_iter().map(|(id, _)| id).min_by_key(|&node_id| {
+                    get_load(node_id).pending_read_count
+                        + u32::from(node_id != own_id) * REMOTE_COST
+                })
+            }
         }
-        let first_index = ((state.rotation >> 16) as usize).checked_rem(nodes.len())?;
-        nodes.rotate_left(first_index);
-        nodes.into_iter().map(|(id, _)| id).min_by_key(|&node_id| {
-            let is_remote = node_id != self.transport.get_node_id();
-            get_load(node_id).pending_read_count + u32::from(is_remote) * REMOTE_COST
-        })
     }
 
     /// Counts a read toward the load of `node_id` until the result is dropped.
@@ -172,7 +220,7 @@ impl ReadRouter {
             .clamp(MIN_PENALTY_DURATION, MAX_PENALTY_DURATION);
         let mut state = self.state.lock();
         state.loads.entry(node_id).or_default().penalty_end_time = Some(Instant::now() + duration);
-        self.record_latency_ratio(&mut state, node_id, MAX_LATENCY_RATIO);
+        state.covers.record_latency_ratio(node_id, f64::INFINITY);
     }
 
     /// Records a successful attempt of a hedged operation.
@@ -185,17 +233,8 @@ impl ReadRouter {
         state.hedge_tokens = (max_hedge_count * HEDGE_COST_TOKENS).min(state.hedge_tokens + 1);
         if !state.mean_latency.is_zero() {
             let ratio = latency.div_duration_f64(state.mean_latency);
-            self.record_latency_ratio(&mut state, node_id, ratio.min(MAX_LATENCY_RATIO));
+            state.covers.record_latency_ratio(node_id, ratio);
         }
-    }
-
-    fn record_latency_ratio(&self, state: &mut RouterState, node_id: NodeId, ratio: f64) {
-        // Without this, the entries of removed nodes would accumulate.
-        if !state.latency_ratios.contains_key(&node_id) {
-            (state.latency_ratios).retain(|&id, _| !self.transport.get_peer_status(id).is_down);
-        }
-        let mean = state.latency_ratios.entry(node_id).or_insert(1.0);
-        *mean += (ratio - *mean) / NODE_WINDOW_READ_COUNT;
     }
 
     pub fn get_hedge_delay(&self) -> Duration {

@@ -2,7 +2,7 @@
 //!
 //! A frame is a big-endian `u32` length, then a [`Header`] and a body, both in postcard.
 
-use std::io;
+use std::{io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
@@ -42,6 +42,18 @@ pub(crate) enum Header {
         stream_id: StreamId,
         is_last: bool,
     },
+    /// The body is a sequence of [`BatchedRequest`]s. Each gets its own `Response`, which may wait
+    /// for the others up to `max_response_delay`. Requires `ClusterVersion::V4`.
+    Batch {
+        max_response_delay: Duration,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BatchedRequest {
+    pub method_id: u32,
+    pub call_id: u64,
+    pub body: Bytes,
 }
 
 /// Serializes `content` behind its length.

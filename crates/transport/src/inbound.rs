@@ -1,22 +1,17 @@
 //! Accepts connections and runs the handlers of their frames.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    io,
-    sync::Arc,
-};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use liveshard_model::NodeId;
 use liveshard_runtime::{Backoff, Connection, Executor, Listener, Task};
-use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
     time::{Instant, timeout},
 };
 
 use crate::{
-    RpcError, TrafficClass,
-    frame::{FrameReader, Header, encode_error_response},
+    TrafficClass,
+    frame::{FrameReader, Header, decode_body, encode_error_response},
     handlers::JoinHandlers,
     handshake::{
         HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_hello, has_diverged_history,
@@ -25,12 +20,11 @@ use crate::{
     process_token::{ProcessToken, admit_process},
     relay::start_forwarding,
     removed_peers::accept_outdated_hello,
+    running_calls::RunningCalls,
     send_queue::{FrameSender, create_send_queue},
     transport::Shared,
 };
 
-/// The limit on running handlers per connection.
-const MAX_RUNNING_REQUESTS: usize = 8192;
 /// At this count, the oldest connections that have not shown the cluster secret are closed.
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 
@@ -228,8 +222,7 @@ async fn dispatch_frames(
     from: NodeId,
     class: TrafficClass,
 ) -> io::Result<()> {
-    // Handlers hold weak references, so closing the connection aborts them all.
-    let running = Arc::new(Mutex::new(BTreeMap::<u64, Task<()>>::new()));
+    let calls = RunningCalls::new(shared, sender.clone(), from);
     loop {
         let (header, body) = reader.read_frame().await?;
         match header {
@@ -237,35 +230,13 @@ async fn dispatch_frames(
                 (shared.handlers).handle_message(from, method_id, &body, &sender)?
             }
             Header::Request { method_id, call_id } => {
-                let handler = if sender.is_full() || running.lock().len() >= MAX_RUNNING_REQUESTS {
-                    Err(RpcError::Overloaded)
-                } else {
-                    shared.handlers.requests.get_handler(method_id)
-                };
-                let response = match handler.and_then(|handler| handler(from, call_id, &body)) {
-                    Ok(response) => response,
-                    Err(error) => {
-                        sender.send_frame(encode_error_response(call_id, error));
-                        continue;
-                    }
-                };
-                let (sender, weak_running) = (sender.clone(), Arc::downgrade(&running));
-                // The lock spans the spawn, so the task cannot remove its entry before it exists.
-                let mut tasks = running.lock();
-                let task = shared
-                    .runtime
-                    .spawn_task_on(class.get_executor(), async move {
-                        sender.send_frame(response.await);
-                        let task = weak_running
-                            .upgrade()
-                            .and_then(|running| running.lock().remove(&call_id));
-                        if let Some(task) = task {
-                            task.detach();
-                        }
-                    });
-                tasks.insert(call_id, task);
+                calls.start_call(class.get_executor(), method_id, call_id, &body)
             }
-            Header::Cancel { call_id } => drop(running.lock().remove(&call_id)),
+            Header::Batch { max_response_delay } => {
+                let requests = decode_body(&body).map_err(io::Error::other)?;
+                calls.start_batch(requests, max_response_delay)
+            }
+            Header::Cancel { call_id } => calls.cancel_call(call_id),
             Header::Response { .. } | Header::Fragment { .. } => {
                 return Err(io::Error::other(format!(
                     "received {header:?} on an inbound connection"

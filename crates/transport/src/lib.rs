@@ -6,6 +6,8 @@
 //! new incarnation at the same address. While the link to a peer fails, its connections pass
 //! through a third node.
 
+mod batch_execution;
+mod batch_queue;
 mod frame;
 mod handlers;
 mod handshake;
@@ -20,10 +22,12 @@ mod relay;
 mod removed_peers;
 mod resolver;
 mod route;
+mod running_calls;
 mod send_queue;
 mod streams;
 mod transport;
 
+pub use batch_queue::FrameBudget;
 pub use handshake::{OutdatedPeerError, parse_traffic_class};
 pub use heartbeat::{DiskStall, Gauges, HEARTBEAT_INTERVAL};
 pub use peer::PeerStatus;

@@ -1,22 +1,28 @@
 //! The calling side of one connection.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::NodeId;
 use liveshard_runtime::Connection;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Message, Rpc, RpcError, TrafficClass,
-    frame::{FrameReader, Header, decode_body, encode_frame, encode_message},
+    frame::{BatchedRequest, FrameReader, Header, decode_body, encode_frame, encode_message},
     handlers::Handlers,
     protocol::compute_method_id,
     send_queue::{FrameSender, FrameWriter, create_send_queue},
     streams::{Backlog, StreamId, is_large_frame},
 };
+
+/// Bounds the work of the task that serves a batch.
+const MAX_BATCH_CALL_COUNT: usize = 64;
+/// A larger request gains nothing from a batch, and would delay the others.
+const MAX_BATCHED_REQUEST_BYTES: usize = 64 << 10;
 
 /// Accepts frames from its creation on; they are sent once the socket is connected.
 pub(crate) struct OutboundConnection {
@@ -31,6 +37,9 @@ pub(crate) struct OutboundConnection {
 struct Calls {
     last_call_id: u64,
     pending: BTreeMap<u64, oneshot::Sender<Result<Bytes, RpcError>>>,
+    /// The pending calls that wait for a flush.
+    queued: BTreeMap<u64, BatchedRequest>,
+    is_flush_scheduled: bool,
     is_closed: bool,
     /// The value of `last_call_id` at the previous `take_unconfirmed_traffic`.
     last_checked_call_id: u64,
@@ -76,30 +85,32 @@ impl OutboundConnection {
         Ok(())
     }
 
+    fn register_call(&self) -> Result<PendingCall<'_>, RpcError> {
+        if self.sender.is_full() {
+            return Err(RpcError::Overloaded);
+        }
+        let (response_sender, response) = oneshot::channel();
+        let mut calls = self.calls.lock();
+        if calls.is_closed {
+            return Err(RpcError::Unreachable);
+        }
+        calls.last_call_id += 1;
+        let call_id = calls.last_call_id;
+        calls.pending.insert(call_id, response_sender);
+        Ok(PendingCall {
+            connection: self,
+            call_id,
+            response,
+        })
+    }
+
     pub(crate) async fn call<R: Rpc>(
         &self,
         request: &R,
         uses_streams: bool,
     ) -> Result<R::Response, RpcError> {
-        if self.sender.is_full() {
-            return Err(RpcError::Overloaded);
-        }
-        let (response_sender, response) = oneshot::channel();
-        let call_id = {
-            let mut calls = self.calls.lock();
-            if calls.is_closed {
-                return Err(RpcError::Unreachable);
-            }
-            calls.last_call_id += 1;
-            let call_id = calls.last_call_id;
-            calls.pending.insert(call_id, response_sender);
-            call_id
-        };
-        let _cancel_on_drop = PendingCall {
-            connection: self,
-            call_id,
-        };
-        let method_id = compute_method_id(R::NAME);
+        let call = self.register_call()?;
+        let (method_id, call_id) = (compute_method_id(R::NAME), call.call_id);
         let frame = encode_frame(&(Header::Request { method_id, call_id }, request))?;
         let is_streamed =
             uses_streams && is_large_frame(frame.len(), self.sender.get_queued_bytes());
@@ -108,7 +119,46 @@ impl OutboundConnection {
             is_streamed.then_some(StreamId::Requests { size_class }),
             frame,
         );
-        decode_body(&response.await.map_err(|_| RpcError::Disconnected)??)
+        call.receive_response().await
+    }
+
+    /// Like `call`, but the request waits for `send_queued_calls`, which `schedule_flush` arranges.
+    pub(crate) async fn call_in_batch<R: Rpc>(
+        &self,
+        request: &R,
+        schedule_flush: impl FnOnce(),
+    ) -> Result<R::Response, RpcError> {
+        let frame = encode_frame(request)?;
+        if frame.len() > MAX_BATCHED_REQUEST_BYTES {
+            drop(frame);
+            return self.call(request, false).await;
+        }
+        let call = self.register_call()?;
+        let request = BatchedRequest {
+            method_id: compute_method_id(R::NAME),
+            call_id: call.call_id,
+            body: Bytes::from(frame).slice(size_of::<u32>()..),
+        };
+        let is_flush_scheduled = {
+            let mut calls = self.calls.lock();
+            calls.queued.insert(call.call_id, request);
+            std::mem::replace(&mut calls.is_flush_scheduled, true)
+        };
+        if !is_flush_scheduled {
+            schedule_flush();
+        }
+        call.receive_response().await
+    }
+
+    pub(crate) fn send_queued_calls(&self, max_response_delay: Duration) {
+        // The lock spans the writes, so that no cancellation precedes its request.
+        let mut calls = self.calls.lock();
+        calls.is_flush_scheduled = false;
+        let requests = Vec::from_iter(std::mem::take(&mut calls.queued).into_values());
+        for requests in requests.chunks(MAX_BATCH_CALL_COUNT) {
+            let frame = encode_frame(&(Header::Batch { max_response_delay }, requests));
+            (self.sender).send_frame(frame.expect("a batch is smaller than MAX_FRAME_BYTES"));
+        }
     }
 
     /// Returns whether, since the previous check, a message was sent, a call was abandoned, or a
@@ -173,13 +223,22 @@ impl OutboundConnection {
 struct PendingCall<'a> {
     connection: &'a OutboundConnection,
     call_id: u64,
+    response: oneshot::Receiver<Result<Bytes, RpcError>>,
+}
+
+impl PendingCall<'_> {
+    async fn receive_response<T: DeserializeOwned>(mut self) -> Result<T, RpcError> {
+        let response = (&mut self.response).await;
+        decode_body(&response.map_err(|_| RpcError::Disconnected)??)
+    }
 }
 
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
         let call_id = self.call_id;
         let mut calls = self.connection.calls.lock();
-        if calls.pending.remove(&call_id).is_some() {
+        let is_sent = calls.queued.remove(&call_id).is_none();
+        if calls.pending.remove(&call_id).is_some() && is_sent {
             calls.has_unconfirmed_traffic = true;
             let frame =
                 encode_frame(&Header::Cancel { call_id }).expect("a header is serializable");

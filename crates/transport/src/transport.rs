@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
 
 use crate::{
-    Backlog, DiskStall, Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
+    Backlog, DiskStall, FrameBudget, Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
+    batch_queue::FlushScheduler,
     frame::{
         FrameReader, Header, decode_body, decode_response, encode_frame, encode_message,
         split_frame,
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     peers: ArcSwap<BTreeMap<NodeId, Arc<Peer>>>,
     /// Has the keys of `peers`. Its lock serializes `set_peers`.
     monitors: Mutex<BTreeMap<NodeId, Task<()>>>,
+    flush_scheduler: FlushScheduler,
     last_node_id: Mutex<NodeId>,
     local_address: String,
 }
@@ -145,6 +147,7 @@ impl Transport {
             outdated_contact_time: Mutex::default(),
             peers: ArcSwap::default(),
             monitors: Mutex::default(),
+            flush_scheduler: FlushScheduler::default(),
             last_node_id: Mutex::default(),
             local_address: listener.get_local_address(),
         });
@@ -227,8 +230,8 @@ impl Transport {
         }
     }
 
-    /// Each request runs in its own task on the executor of `R::CLASS`. The task is aborted if the
-    /// caller stops waiting or disconnects, so work that must complete spawns a task of its own.
+    /// Each request or batch runs in its own task on the executor of `R::CLASS`. The future of `handler`
+    /// is dropped if the caller stops waiting or disconnects, so work that must complete spawns a task.
     pub fn register_handler<R: Rpc, F>(
         &self,
         handler: impl Fn(NodeId, R) -> F + Send + Sync + 'static,
@@ -320,6 +323,26 @@ impl Transport {
         decode_response(split_frame(
             &Bytes::from(response.await).slice(size_of::<u32>()..),
         )?)
+    }
+
+    /// Like `call`. While this node exceeds `budget`, a call of `TrafficClass::Query` waits up to one
+    /// flush interval, and then shares a frame and a task with the others for the peer `node_id`.
+    pub async fn call_in_batch<R: Rpc>(
+        &self,
+        node_id: NodeId,
+        request: &R,
+        budget: FrameBudget,
+    ) -> Result<R::Response, RpcError> {
+        let (runtime, scheduler) = (&self.0.runtime, &self.0.flush_scheduler);
+        let connection = self.get_connection(node_id, R::CLASS)?;
+        if R::CLASS != TrafficClass::Query
+            || runtime.get_cluster_version() < ClusterVersion::V4
+            || scheduler.try_charge_frame(budget)
+        {
+            return connection.call(request, false).await;
+        }
+        let schedule_flush = || scheduler.schedule_flush(runtime, connection.clone(), budget);
+        connection.call_in_batch(request, schedule_flush).await
     }
 
     /// Returns the response of the peer `node_id` to a heartbeat that is sent after this call.

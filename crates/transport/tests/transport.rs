@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterId, NodeId};
+use futures::{FutureExt, future::join_all};
+use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
-use liveshard_transport::{Message, Rpc, RpcError, TrafficClass, Transport, parse_traffic_class};
+use liveshard_transport::{
+    FrameBudget, Message, Rpc, RpcError, TrafficClass, Transport, parse_traffic_class,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -273,5 +276,130 @@ fn stream_keeps_its_order_and_follows_earlier_messages() {
         sleep(ONE_SECOND).await;
         let expected = [0, 1, 2, 5, 3, 4].map(|number| (number, blocks[number as usize].1));
         assert_eq!(*received.lock(), expected);
+    });
+}
+
+const BUDGET: FrameBudget = FrameBudget {
+    flush_interval: Duration::from_millis(100),
+    peer_count: 1,
+};
+/// The calls that an idle node sends at once under `BUDGET`.
+const BURST_CALL_COUNT: usize = 9;
+
+/// Returns the latency of a call whose handler sleeps for `duration`.
+async fn call_in_batch(caller: &Endpoint, duration: Duration) -> Duration {
+    let (start_time, request) = (Instant::now(), Sleep(duration));
+    let call = caller.transport.call_in_batch(CALLEE_ID, &request, BUDGET);
+    assert_eq!(call.await, Ok(CALLER_ID));
+    start_time.elapsed()
+}
+
+/// Afterwards, calls wait for a flush.
+async fn exhaust_budget(caller: &Endpoint) {
+    (caller.node.get_runtime()).raise_cluster_version(ClusterVersion::V4);
+    join_all((0..BURST_CALL_COUNT).map(|_| call_in_batch(caller, Duration::ZERO))).await;
+}
+
+#[test]
+fn calls_wait_for_a_flush_only_beyond_the_budget_and_from_cluster_version_4() {
+    run_with_endpoints(async |_, caller, _callee| {
+        for (version, expected_count) in [
+            (ClusterVersion::V3, 200),
+            (ClusterVersion::V4, BURST_CALL_COUNT),
+            (ClusterVersion::V4, BURST_CALL_COUNT),
+        ] {
+            caller.node.get_runtime().raise_cluster_version(version);
+            let latencies =
+                join_all((0..200).map(|_| call_in_batch(&caller, Duration::ZERO))).await;
+            let is_immediate = |latency: &&Duration| **latency < BUDGET.flush_interval;
+            assert_eq!(
+                latencies.iter().filter(is_immediate).count(),
+                expected_count
+            );
+            assert!(
+                latencies
+                    .iter()
+                    .all(|&latency| latency < 2 * BUDGET.flush_interval)
+            );
+            sleep(ONE_SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn responses_of_a_batch_wait_for_blocked_calls_only_briefly() {
+    // The blocked calls among 10, and the bounds of the others' latency in flush intervals.
+    for (blocked_count, interval_counts) in [(1, 0.5..1.5), (9, 1.5..2.5)] {
+        run_with_endpoints(async |_, caller, _callee| {
+            exhaust_budget(&caller).await;
+            let calls = (0..10)
+                .map(|index| call_in_batch(&caller, ONE_SECOND * u32::from(index < blocked_count)));
+            for latency in &join_all(calls).await[blocked_count..] {
+                let interval_count = latency.div_duration_f64(BUDGET.flush_interval);
+                assert!(interval_counts.contains(&interval_count), "{latency:?}");
+            }
+        });
+    }
+}
+
+/// The handler occupies its thread for a millisecond, and then never finishes.
+#[derive(Serialize, Deserialize)]
+struct Compute;
+
+impl Rpc for Compute {
+    const NAME: &'static str = "test.compute";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = ();
+}
+
+#[test]
+fn slow_calls_leave_their_batch() {
+    run_with_endpoints(async |_, caller, callee| {
+        callee.transport.register_handler(async |_, Compute| {
+            tokio::time::advance(Duration::from_millis(1)).now_or_never();
+            std::future::pending().await
+        });
+        exhaust_budget(&caller).await;
+        let slow_calls =
+            (0..9).map(|_| caller.transport.call_in_batch(CALLEE_ID, &Compute, BUDGET));
+        tokio::select! {
+            biased;
+            _ = join_all(slow_calls) => unreachable!("the handlers do not finish"),
+            latency = call_in_batch(&caller, Duration::from_millis(20)) => {
+                assert!(latency < BUDGET.flush_interval * 3 / 2, "{latency:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn dropped_call_of_a_batch_aborts_only_its_handler() {
+    run_with_endpoints(async |_, caller, callee| {
+        let count_handlers = || Arc::strong_count(&callee.handler_token) - 2;
+        exhaust_budget(&caller).await;
+        let mut calls =
+            Vec::from_iter((0..3).map(|_| Box::pin(call_in_batch(&caller, 5 * ONE_SECOND))));
+        assert!(join_all(&mut calls).now_or_never().is_none());
+        // The first call is dropped before its flush, and the second one after it.
+        for expected_count in [2, 1] {
+            calls.pop();
+            sleep(ONE_SECOND).await;
+            assert_eq!(count_handlers(), expected_count);
+        }
+        join_all(calls).await;
+    });
+}
+
+#[test]
+fn closed_connection_fails_and_aborts_the_calls_of_a_batch() {
+    run_with_endpoints(async |simulation, caller, callee| {
+        exhaust_budget(&caller).await;
+        let request = Sleep(100 * ONE_SECOND);
+        let mut calls =
+            join_all((0..3).map(|_| caller.transport.call_in_batch(CALLEE_ID, &request, BUDGET)));
+        assert!(timeout(ONE_SECOND, &mut calls).await.is_err());
+        (simulation.get_network()).reset_connections(&caller.node, &callee.node);
+        assert_eq!(calls.await, vec![Err(RpcError::Disconnected); 3]);
+        wait_until(ONE_SECOND, || Arc::strong_count(&callee.handler_token) == 2).await;
     });
 }

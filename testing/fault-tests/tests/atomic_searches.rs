@@ -161,7 +161,7 @@ fn large_page_with_records_is_atomic() {
 }
 
 #[test]
-fn page_of_coalesced_searches_is_atomic() {
+fn page_of_wide_searches_is_atomic() {
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, 9, 9).await;
         let create_query = |vector| QueryRequest::new(QueryTarget::from_vector(vector), 30);
@@ -249,7 +249,7 @@ fn repeated_search_has_all_or_none_of_an_insertion() {
 }
 
 #[test]
-fn coalesced_searches_have_all_or_none_of_an_insertion() {
+fn wide_searches_have_all_or_none_of_an_insertion() {
     check_searches_beside_insertions(9, 30, |vector| {
         QueryRequest::new(QueryTarget::from_vector(vector), 30)
     });

@@ -125,7 +125,7 @@ fn concurrent_searches_on_30_nodes_each_get_their_own_complete_result() {
             let search =
                 host.run_request(|node| async move { node.query_points(NAME, vec![query]).await });
             if index == 1 {
-                // This search waits for the first one, and would execute the second batch.
+                // A cancelled search must not affect the others.
                 assert!(timeout(Duration::from_millis(1), search).await.is_err());
                 return;
             }
