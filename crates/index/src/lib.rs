@@ -30,8 +30,8 @@ pub use encoding::EncodedVector;
 pub use kernels::{compute_score, normalize_vector};
 pub use search::{
     AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, PointIdLookup, Postings,
-    ProbePlan, ReleasedProbePlan, ScoreEstimate, SearchScope, ShardPostings, compute_scan_effort,
-    find_candidates, get_row_as_id, try_find_candidates,
+    ProbePlan, ReleasedProbePlan, ScoreEstimate, ScoreScale, SearchScope, ShardPostings,
+    compute_scan_effort, find_candidates, get_row_as_id, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

@@ -14,7 +14,7 @@ use liveshard_runtime::request_scope::announce_cost;
 use liveshard_storage::{PostingGroup, VectorColumn};
 
 use crate::{
-    SearchRequest,
+    CodebookPlan, SearchRequest,
     batch_reader::iterate_shard_rows,
     selection::{MAX_INLINE_COST_NS, Selection},
 };
@@ -71,6 +71,7 @@ impl CandidateSet {
 pub(crate) async fn collect_candidates(
     selection: &Arc<Selection>,
     request: &Arc<SearchRequest>,
+    probe_plan: Option<CodebookPlan>,
     matching_rows: Option<Arc<[RowSet]>>,
     limit: usize,
     scope: Option<SearchScope>,
@@ -89,6 +90,7 @@ pub(crate) async fn collect_candidates(
         let planner = Planner {
             selection,
             request: &request,
+            probe_plan: probe_plan.as_ref(),
             limit,
             scope,
             margin_factor,
@@ -172,6 +174,8 @@ fn iterate_columns<'a>(
 struct Planner<'a> {
     selection: &'a Selection,
     request: &'a SearchRequest,
+    /// The postings of its codebook need no `request.vector`.
+    probe_plan: Option<&'a CodebookPlan>,
     limit: usize,
     scope: Option<SearchScope>,
     margin_factor: f32,
@@ -307,7 +311,7 @@ impl Planner<'_> {
                 .push(entry);
         }
         let mut candidates = Vec::new();
-        for entries in groups_by_codebook.into_values() {
+        for (hash, entries) in groups_by_codebook {
             let codebook = entries[0].group.get_codebook().get_codebook();
             let request = CandidateRequest {
                 query: &self.request.vector,
@@ -315,7 +319,7 @@ impl Planner<'_> {
                 effort: self.request.effort,
                 scope: self.scope,
                 margin_factor: self.margin_factor,
-                probe_plan: None,
+                probe_plan: (self.probe_plan.filter(|plan| plan.0 == hash)).map(|plan| &plan.1),
             };
             let shards = entries
                 .iter()

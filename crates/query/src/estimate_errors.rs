@@ -2,7 +2,6 @@
 //! that on the vectors that it rescores. See `journal/bugs/search/recall-of-correlated-tails.md`.
 
 use liveshard_index::ScoreEstimate;
-use liveshard_model::Distance;
 
 /// A standard normal distribution has an interquartile range of 1.35.
 const MAX_INTERQUARTILE_RANGE: f32 = 2.0;
@@ -15,14 +14,9 @@ const SAMPLING_TOLERANCE: f32 = 4.0;
 pub(crate) struct ErrorSample(Vec<f32>);
 
 impl ErrorSample {
-    pub fn add_vector(
-        &mut self,
-        distance: Distance,
-        query: &[f32],
-        vector: &[f32],
-        estimate: ScoreEstimate,
-    ) {
-        self.0.push(estimate.measure_error(distance, query, vector));
+    /// `score` is the exact one, in the units of `estimate`.
+    pub fn add_score(&mut self, estimate: ScoreEstimate, score: f32) {
+        self.0.push(estimate.measure_error(score));
     }
 
     /// Returns a sufficient `CandidateRequest::margin_factor` if the error bounds were too narrow.

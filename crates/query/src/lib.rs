@@ -18,6 +18,7 @@ mod manhattan;
 mod merge;
 mod mmr;
 mod paging;
+mod phases;
 mod request_size;
 mod rescoring;
 mod retrieve;
@@ -42,6 +43,7 @@ pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
 pub use mmr::select_diverse_hits;
 pub use paging::{Page, PagePlan, PageSearch};
+pub use phases::{CodebookPlan, PageMerge, PageOutput, PageRequest, serve_page};
 pub use request_size::estimate_copy_bytes;
 pub use rescoring::{compare_ranks, compare_scored_records};
 pub use retrieve::retrieve_points;
@@ -61,6 +63,16 @@ pub async fn count_points(runtime: &Runtime, views: &Views, filter: &Filter) -> 
     let selection = selection::Selection::new(runtime, views, filter.clone()).await?;
     let rows = selection.find_matching_rows().await?;
     Ok(rows.iter().map(|rows| rows.len() as u64).sum())
+}
+
+/// Returns about how many points of `view` match `filter`, without reading any.
+pub async fn estimate_match_count(
+    runtime: &Runtime,
+    view: Arc<View>,
+    filter: &Filter,
+) -> Result<f64> {
+    let selection = selection::Selection::new(runtime, &[view].into(), filter.clone()).await?;
+    Ok(selection.estimate.possible_count)
 }
 
 pub fn collect_statistics(views: &[Arc<View>]) -> Statistics {

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
-use liveshard_index::{Candidate, compute_score};
+use liveshard_index::{Candidate, ScoreScale, compute_score};
 use liveshard_model::{Distance, PointId, Result, ScoredRecord, SearchEffort};
 use liveshard_runtime::request_scope::{announce_cost, reserve_temporary_memory};
 
@@ -44,6 +44,10 @@ pub fn compare_scored_records(
     )
 }
 
+pub(crate) fn passes_threshold(distance: Distance, score: f32, threshold: Option<f32>) -> bool {
+    threshold.is_none_or(|threshold| compare_scores(distance, score, threshold).is_lt())
+}
+
 fn compare_scores(distance: Distance, left: f32, right: f32) -> Ordering {
     // The additions map -0.0 to 0.0.
     let ordering = (left + 0.0).total_cmp(&(right + 0.0));
@@ -76,6 +80,7 @@ pub(crate) async fn rescore_candidates(
     let mut best = Vec::new();
     let mut sample = DistanceSample::default();
     let mut errors = ErrorSample::default();
+    let scale = ScoreScale::new(distance, &request.vector);
     let mut scored_count = 0;
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
@@ -93,13 +98,16 @@ pub(crate) async fn rescore_candidates(
                 sample.add_vector(&request.vector, &vector, score);
             }
             if let Some(estimate) = candidates.get_estimate(scored_count) {
-                errors.add_vector(distance, &request.vector, &vector, estimate);
+                let estimated_score = match distance {
+                    Distance::Manhattan => {
+                        compute_score(Distance::Euclid, &request.vector, &vector)
+                    }
+                    _ => score,
+                };
+                errors.add_score(estimate, scale.convert_score(estimated_score));
             }
             scored_count += 1;
-            if request
-                .score_threshold
-                .is_none_or(|threshold| compare_scores(distance, score, threshold).is_lt())
-            {
+            if passes_threshold(distance, score, request.score_threshold) {
                 best.push(ScoredCandidate {
                     score,
                     id,

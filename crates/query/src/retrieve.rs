@@ -53,7 +53,7 @@ pub async fn retrieve_points(
     read_records(views, &candidates, projection).await
 }
 
-fn find_point(views: &Views, id: PointId) -> Option<Candidate> {
+pub(crate) fn find_point(views: &Views, id: PointId) -> Option<Candidate> {
     views.iter().enumerate().find_map(|(shard_index, view)| {
         Some(Candidate {
             shard_index,

@@ -204,7 +204,8 @@ async fn rank_rows(
         let search_with_margin = async |margin_factor| {
             let rows = matching_rows.clone();
             let candidates =
-                collect_candidates(selection, request, rows, depth, scope, margin_factor).await;
+                collect_candidates(selection, request, None, rows, depth, scope, margin_factor)
+                    .await;
             rescore_candidates(selection, request, &candidates, result_count).await
         };
         let (mut ranking, mut sample, errors) = search_with_margin(1.0).await?;

@@ -46,6 +46,16 @@ pub struct ShardOrigin {
     pub log_index: u64,
 }
 
+impl ViewOrigin {
+    /// Whether the views are of the same replicas as those of `earlier`, and none is older.
+    pub(crate) fn is_successor_of(&self, earlier: &Self) -> bool {
+        self.shards.len() == earlier.shards.len()
+            && (self.shards.iter().zip(&earlier.shards)).all(|(shard, earlier)| {
+                shard.replica_id == earlier.replica_id && shard.log_index >= earlier.log_index
+            })
+    }
+}
+
 impl GroupedViews {
     pub fn new(groups: Arc<[Views]>, origin: ViewOrigin) -> Self {
         let views = match &*groups {
@@ -170,7 +180,7 @@ pub fn append_new_hits(hits: &mut Vec<ScoredRecord>, full_hits: Vec<ScoredRecord
 /// Returns the lowest limit at which a group with `share` of the shards causes a repetition with at
 /// most that share of `MAX_REPETITION_PROBABILITY`. Its count among the first `limit - 1` hits is
 /// binomial.
-fn reduce_limit(limit: usize, share: f64) -> usize {
+pub(crate) fn reduce_limit(limit: usize, share: f64) -> usize {
     if share > MAX_REDUCED_SHARE {
         return limit;
     }

@@ -1,5 +1,6 @@
 //! Linearizable reads that cover each shard exactly once (G2, G9).
 
+mod batch_tasks;
 mod fan_out;
 mod groups;
 mod in_flight_limit;
@@ -17,6 +18,8 @@ mod request_memory;
 mod requests;
 mod search;
 mod search_dispatch;
+mod search_phases;
+mod search_planning;
 mod serving;
 mod shard_groups;
 mod shard_reader;

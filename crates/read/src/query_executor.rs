@@ -4,18 +4,21 @@ use std::sync::Arc;
 
 use liveshard_storage::StorageContext;
 
-use crate::{repeated_search::RepeatedSearch, search::Search, shard_reader::ShardReader};
+use crate::{
+    repeated_search::RepeatedSearch, search::Search, search_phases::SearchPhase,
+    shard_reader::ShardReader,
+};
 
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
 pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
-    #[expect(dead_code, reason = "holds the codebooks for planned searches")]
     pub(crate) storage: Arc<StorageContext>,
 }
 
 impl QueryExecutor {
     /// Registers the peer handlers.
     pub fn start(reader: Arc<ShardReader>, storage: Arc<StorageContext>) -> Arc<Self> {
+        reader.register_operation::<SearchPhase>();
         reader.register_operation::<Search>();
         reader.register_operation::<RepeatedSearch>();
         Arc::new(Self { reader, storage })

@@ -1,17 +1,55 @@
-//! Runs the searches of one client's request.
+//! Runs each page of a client's request in phases if it can, and otherwise on each group alone.
 
 use liveshard_model::ScoredRecord;
 use liveshard_query::SearchRequest;
 use liveshard_routing::{CollectionResult, ResolvedCollection};
 
-use crate::{query_executor::QueryExecutor, repeated_search::search_all_shards};
+use crate::{
+    query_executor::QueryExecutor,
+    repeated_search::search_all_shards,
+    search_phases::search_in_phases,
+    search_planning::{has_phases, plan_page},
+};
 
-/// Returns the best `limit` hits of each of `requests`. See [`search_all_shards`].
+/// Returns the best `limit` hits of each of `requests`. `search_counts` divides them into pages. The
+/// rankings of one page show each shard at the same instant.
 pub(crate) async fn run_searches(
     executor: &QueryExecutor,
     resolved: &ResolvedCollection,
     requests: Vec<SearchRequest>,
     search_counts: &[usize],
 ) -> CollectionResult<Vec<Vec<ScoredRecord>>> {
-    search_all_shards(&executor.reader, resolved, requests.into(), search_counts).await
+    let (reader, collection) = (&executor.reader, &resolved.collection);
+    let (mut merges, mut other_requests, mut other_counts) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut requests, mut pages_have_phases) = (requests.into_iter(), Vec::new());
+    for &search_count in search_counts {
+        let page = Vec::from_iter(requests.by_ref().take(search_count));
+        let page_has_phases = has_phases(executor, collection, &page[0]);
+        pages_have_phases.push(page_has_phases);
+        if page_has_phases {
+            merges.push(plan_page(executor, collection, &page).await?);
+            tokio::task::coop::consume_budget().await;
+        } else {
+            other_requests.extend(page);
+            other_counts.push(search_count);
+        }
+    }
+    let mut other_rankings = Vec::new();
+    if !other_requests.is_empty() {
+        other_rankings =
+            search_all_shards(reader, resolved, other_requests.into(), &other_counts).await?;
+    }
+    if merges.is_empty() {
+        return Ok(other_rankings);
+    }
+    let pages = Box::pin(search_in_phases(reader, resolved, merges)).await?;
+    let (mut pages, mut other_rankings) = (pages.into_iter(), other_rankings.into_iter());
+    let mut rankings = Vec::new();
+    for (&search_count, page_has_phases) in search_counts.iter().zip(pages_have_phases) {
+        match page_has_phases {
+            true => rankings.extend(pages.next().into_iter().flatten()),
+            false => rankings.extend(other_rankings.by_ref().take(search_count)),
+        }
+    }
+    Ok(rankings)
 }

@@ -91,7 +91,7 @@ pub(crate) struct ReadServer {
     pub runtime: Runtime,
     cluster: Cluster,
     replication: Replication,
-    reconciler: Reconciler,
+    pub reconciler: Reconciler,
     read_queue: ReadQueue,
     view_loads: SharedLoads<Result<LoadedViews, ReadRefusal>>,
 }

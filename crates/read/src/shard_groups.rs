@@ -13,6 +13,10 @@ fn is_same_group(left: &Shard, right: &Shard) -> bool {
         && (left.replicas.iter()).all(|replica| right.find_replica(replica.node_id).is_some())
 }
 
+pub(crate) fn has_several_groups(collection: &Collection) -> bool {
+    (collection.shards.iter()).any(|shard| !is_same_group(&collection.shards[0], shard))
+}
+
 /// Loads a view of each of `replicas`. They form one group if the map has no `collection`.
 pub(crate) fn load_grouped_views(
     node_id: NodeId,

@@ -89,7 +89,7 @@ impl ReadRouter {
     }
 
     /// Returns about how many nodes a read of all shards contacts.
-    fn estimate_node_count(&self, config: &CollectionConfig) -> usize {
+    pub fn estimate_node_count(&self, config: &CollectionConfig) -> usize {
         let node_count = 1 + self.transport.get_peer_count();
         (node_count / config.replication_factor as usize).min(config.shard_count as usize)
     }

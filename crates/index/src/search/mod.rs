@@ -117,18 +117,36 @@ impl ScoreEstimate {
         self.score + self.margin
     }
 
-    /// Returns the value that an estimate for `vector` approximates.
-    pub fn to_score(distance: Distance, query: &[f32], vector: &[f32]) -> f32 {
-        if distance.is_similarity() {
-            compute_score(distance, query, vector) / compute_score(distance, query, query).sqrt()
-        } else {
-            -0.5 * compute_score(Distance::Euclid, query, vector).powi(2)
+    /// Returns the error for the candidate's exact `score`, which is in the units of the estimate. The
+    /// unit of the error is the assumed standard deviation.
+    pub fn measure_error(self, score: f32) -> f32 {
+        (self.score - score) / self.deviation
+    }
+}
+
+/// Converts the exact scores of one query to the units of `ScoreEstimate`.
+#[derive(Clone, Copy, Debug)]
+pub struct ScoreScale {
+    /// `None` for a distance.
+    query_length: Option<f32>,
+}
+
+impl ScoreScale {
+    pub fn new(distance: Distance, query: &[f32]) -> Self {
+        let compute_length = || compute_score(distance, query, query).sqrt();
+        Self {
+            query_length: distance.is_similarity().then(compute_length),
         }
     }
 
-    /// Returns the error for the candidate's `vector`, in the assumed standard deviations.
-    pub fn measure_error(self, distance: Distance, query: &[f32], vector: &[f32]) -> f32 {
-        (self.score - Self::to_score(distance, query, vector)) / self.deviation
+    /// Whether `convert_score` preserves the order of the scores.
+    pub fn is_monotonic(self) -> bool {
+        self.query_length.is_none_or(f32::is_normal)
+    }
+
+    /// `score` is a similarity or, also in a Manhattan search, a Euclidean distance.
+    pub fn convert_score(self, score: f32) -> f32 {
+        (self.query_length).map_or(-0.5 * score * score, |length| score / length)
     }
 }
 

@@ -1,0 +1,129 @@
+//! Decides which searches run in phases, and does their work that is the same for all shards.
+
+use liveshard_index::ScoreScale;
+use liveshard_model::{
+    ClusterVersion, Condition, Distance, FieldType, Filter, PayloadSchema, Predicate, Result,
+    SearchEffort,
+};
+use liveshard_query::{CodebookPlan, PageMerge, SearchRequest, estimate_match_count};
+use liveshard_routing::{get_codebook, get_local_replica};
+use liveshard_runtime::request_scope::announce_cost;
+use liveshard_shard_map::Collection;
+
+use crate::{query_executor::QueryExecutor, shard_groups::has_several_groups};
+
+/// Up to this many nodes read their likely hits in the first phase, which saves a round trip.
+const MAX_SINGLE_PHASE_NODE_COUNT: usize = 4;
+
+/// The approximate cost of one probe plan.
+const PLANNING_COST_NS: f64 = 100_000.0;
+
+/// Whether the index's estimates can select the hits of `request` among several groups. The two kinds
+/// of search may find different hits, so this depends on neither the coordinator nor the page.
+pub(crate) fn has_phases(
+    executor: &QueryExecutor,
+    collection: &Collection,
+    request: &SearchRequest,
+) -> bool {
+    request.effort != SearchEffort::Exact
+        && request.distance != Distance::Manhattan
+        && collection.codebooks.contains_key(&request.vector_name)
+        && has_several_groups(collection)
+        && executor.reader.runtime.get_cluster_version() >= ClusterVersion::V4
+        && is_indexed(&request.filter, &collection.config.payload_schema)
+        && ScoreScale::new(request.distance, &request.vector).is_monotonic()
+}
+
+/// `requests` are the searches of one page, by ascending depth.
+pub(crate) async fn plan_page(
+    executor: &QueryExecutor,
+    collection: &Collection,
+    requests: &[SearchRequest],
+) -> Result<PageMerge> {
+    let deepest = requests.last().expect("a page has a search");
+    let node_count = (executor.reader.read_router).estimate_node_count(&collection.config);
+    Ok(PageMerge::new(
+        requests,
+        collection.shards.len(),
+        plan_probes(executor, collection, deepest).await?,
+        node_count <= MAX_SINGLE_PHASE_NODE_COUNT,
+    ))
+}
+
+/// Returns `None` if this node lacks the codebook. A plan changes only the cost of a search.
+async fn plan_probes(
+    executor: &QueryExecutor,
+    collection: &Collection,
+    request: &SearchRequest,
+) -> Result<Option<CodebookPlan>> {
+    let stored = get_codebook(&executor.storage, collection, &request.vector_name);
+    let Some(stored) = stored.filter(|stored| stored.get_codebook().is_consistent()) else {
+        return Ok(None);
+    };
+    announce_cost(PLANNING_COST_NS).await;
+    let (reader, codebook) = (&executor.reader, stored.get_codebook());
+    let own_id = reader.transport.get_node_id();
+    let local_replica = (collection.shards.iter())
+        .filter(|shard| shard.find_replica(own_id).is_some())
+        .find_map(|shard| get_local_replica(&reader.server.reconciler, shard.key));
+    let plan = match local_replica {
+        // Ids are hashed to shards, so one of them is a sample of all.
+        Some(replica) => {
+            let view = replica.get_store().load_view();
+            let match_count = estimate_match_count(&reader.runtime, view, &request.filter).await?;
+            let total_count = (match_count * collection.shards.len() as f64) as u64;
+            let depth = request.scope.map_or(request.limit, |scope| scope.limit);
+            codebook.plan_probes_for(&request.vector, total_count, depth)
+        }
+        None => codebook.plan_probes(&request.vector),
+    };
+    Ok(Some((stored.get_hash(), plan).into()))
+}
+
+fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {
+    let conditions = [&filter.must, &filter.should, &filter.must_not];
+    filter.min_should.is_none()
+        && conditions
+            .into_iter()
+            .flatten()
+            .all(|condition| match condition {
+                Condition::Field { key, predicate } => (schema.get(key))
+                    .is_some_and(|field| is_decided_by_index(predicate, field.field_type)),
+                Condition::HasId(_) => true,
+                Condition::Filter(filter) => is_indexed(filter, schema),
+                _ => false,
+            })
+}
+
+fn is_decided_by_index(predicate: &Predicate, field_type: FieldType) -> bool {
+    use {FieldType::*, Predicate::*};
+    matches!(
+        (predicate, field_type),
+        (MatchAny(_), Keyword | Integer | Float | Bool | Uuid)
+            | (MatchAnyUuid(_), Uuid)
+            | (Range(_) | ExactRange(_), Integer | Float)
+            | (DatetimeRange(_) | DatetimeRangeV1(_), Datetime)
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_is_indexed_only_if_the_index_type_decides_it() {
+        let key: liveshard_model::JsonPath = "field".parse().unwrap();
+        let filter = Filter::from(Condition::Field {
+            key: key.clone(),
+            predicate: Predicate::MatchAny([].into()),
+        });
+        for (field_type, expected) in [(FieldType::Keyword, true), (FieldType::Datetime, false)] {
+            let field = liveshard_model::FieldSchema {
+                field_type,
+                tuning: Default::default(),
+            };
+            let schema = PayloadSchema::from([(key.clone(), field)]);
+            assert_eq!(is_indexed(&filter, &schema), expected);
+        }
+    }
+}
