@@ -6,6 +6,7 @@ mod neighborhood;
 mod plan;
 mod pool;
 mod probe;
+mod probe_indexes;
 mod probe_table;
 mod refinement;
 mod runs;
@@ -278,6 +279,7 @@ pub fn search_postings(
         if has_wide_bounds {
             effort.confidence *= SCAN_CONFIDENCE_FACTOR;
         }
+        drop(scanner);
         scanner = create_scanner(effort);
         scanner.scan_allowed_rows();
     }

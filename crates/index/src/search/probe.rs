@@ -90,7 +90,7 @@ pub struct Prober<'a, 'b> {
     ranking: &'b mut ListRanking<'a>,
     /// How many lists of `ranking` have a probe.
     ranked_count: usize,
-    run_reader: RunReader<'a>,
+    run_reader: RunReader,
     centroid_range: CentroidRange<'a>,
     max_cost_ns: u64,
 }

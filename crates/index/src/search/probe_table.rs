@@ -2,6 +2,7 @@
 
 use liveshard_rows::run_vectorized;
 
+use super::probe_indexes::{NO_PROBE, ProbeIndexes};
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
 use crate::codes::{CodeLayout, EntryTrailer, SIGN_CODE_VARIANCE};
@@ -16,9 +17,6 @@ const MIN_RANDOM_STEP_COUNT: f32 = 6.0;
 
 /// Per dimension. The error of two parallel vectors is then within two standard deviations.
 const PARALLEL_VARIANCE_FACTOR: f32 = 0.25;
-
-/// The value in `ProbeTable::probe_indexes` of a list without a probe.
-const NO_PROBE: u32 = u32::MAX;
 
 /// The terms that the entries of one list share.
 #[derive(Clone, Copy, Default)]
@@ -60,7 +58,7 @@ pub struct ProbeTable<'a> {
     pub layout: CodeLayout,
     pub probes: Vec<Probe>,
     /// For each list, its index in `probes`.
-    pub probe_indexes: Vec<u32>,
+    pub probe_indexes: ProbeIndexes,
     /// For each probe, whether its score is only an upper bound from the centroid's sign code.
     estimate_flags: Vec<bool>,
     /// Empty unless scores are estimated.
@@ -75,7 +73,7 @@ impl<'a> ProbeTable<'a> {
             query,
             layout: codebook.get_layout(),
             probes: Vec::with_capacity(256),
-            probe_indexes: vec![NO_PROBE; codebook.get_list_count()],
+            probe_indexes: ProbeIndexes::new(codebook.get_list_count()),
             estimate_flags: Vec::with_capacity(256),
             groups: Vec::new(),
             rounding_variance: query.get_rounding_variance(),
@@ -84,11 +82,11 @@ impl<'a> ProbeTable<'a> {
 
     #[inline(always)]
     pub fn get_probe(&self, list: ListId) -> Probe {
-        self.probes[self.probe_indexes[list as usize] as usize]
+        self.probes[self.probe_indexes.get_index(list) as usize]
     }
 
     pub fn find_probe_index(&self, list: ListId) -> Option<u32> {
-        Some(self.probe_indexes[list as usize]).filter(|&index| index != NO_PROBE)
+        Some(self.probe_indexes.get_index(list)).filter(|&index| index != NO_PROBE)
     }
 
     /// The probe of an entry's list, with the entry's own distance from its anchor. The anchor of a
@@ -139,10 +137,8 @@ impl<'a> ProbeTable<'a> {
 
     #[inline(always)]
     fn reserve_probe(&mut self, list: ListId, is_estimate: bool) -> bool {
-        let probe_index = &mut self.probe_indexes[list as usize];
-        let is_new = *probe_index == NO_PROBE;
+        let is_new = self.probe_indexes.insert_list(list);
         if is_new {
-            *probe_index = self.probes.len() as u32;
             self.probes.push(Probe::default());
             self.estimate_flags.push(is_estimate);
         }
@@ -151,7 +147,7 @@ impl<'a> ProbeTable<'a> {
 
     #[inline(always)]
     fn set_probe(&mut self, list: ScoredList, margin: f32) {
-        let probe_index = self.probe_indexes[list.list as usize];
+        let probe_index = self.probe_indexes.get_index(list.list);
         self.probes[probe_index as usize] = self.create_probe(
             list.score,
             &self.codebook.table.lists.lengths[list.list as usize],
@@ -199,7 +195,7 @@ impl<'a> ProbeTable<'a> {
         };
         self.groups = groups.iter().map(create_group_probe).collect();
         // A list costs about three times as much on demand as in one pass over all lists.
-        if 3 * entry_count < self.probe_indexes.len() {
+        if 3 * entry_count < self.codebook.get_list_count() {
             self.probes.reserve(entry_count);
             self.estimate_flags.reserve(entry_count);
             return;
@@ -226,12 +222,10 @@ impl<'a> ProbeTable<'a> {
                 }
             },
         );
-        for (list, probe_index) in self.probe_indexes[..probes.len()].iter_mut().enumerate() {
-            *probe_index = list as u32;
-        }
+        self.probe_indexes.insert_first_lists(probes.len());
         self.estimate_flags.resize(probes.len(), true);
         self.probes = probes;
-        self.add_estimated_probes(scores.len() as ListId..self.probe_indexes.len() as ListId);
+        self.add_estimated_probes(scores.len() as ListId..self.codebook.get_list_count() as ListId);
     }
 
     pub fn is_estimating(&self) -> bool {
@@ -240,7 +234,7 @@ impl<'a> ProbeTable<'a> {
 
     /// Whether the lists of scanned entries must be passed to `add_estimated_probes`.
     pub fn is_estimating_on_demand(&self) -> bool {
-        self.is_estimating() && self.probes.len() < self.probe_indexes.len()
+        self.is_estimating() && self.probes.len() < self.codebook.get_list_count()
     }
 
     /// Adds a probe for each of `lists` that has none. Requires `enable_estimates`.
@@ -276,7 +270,7 @@ impl<'a> ProbeTable<'a> {
         let mut scored_lists = Vec::with_capacity(lists.size_hint().0);
         for list in lists {
             self.reserve_probe(list, true);
-            let probe_index = self.probe_indexes[list as usize];
+            let probe_index = self.probe_indexes.get_index(list);
             if std::mem::take(&mut self.estimate_flags[probe_index as usize]) {
                 scored_lists.push(ScoredList { list, score: 0.0 });
             }

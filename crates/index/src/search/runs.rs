@@ -2,13 +2,11 @@
 //!
 //! Each dependent load has a loop of its own over many runs, so that cache misses overlap.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
-use liveshard_rows::{
-    Bitset, CACHE_LINE_BYTES, Row, prefetch_address, prefetch_slice, run_vectorized,
-};
+use liveshard_rows::{CACHE_LINE_BYTES, Row, prefetch_address, prefetch_slice, run_vectorized};
 
+use super::AllowedRows;
 use super::scanner::Scanner;
 use crate::centroids::ListId;
 
@@ -26,34 +24,28 @@ struct Run {
     run_index: u32,
 }
 
-pub struct RunReader<'a> {
+pub struct RunReader {
     /// The number of queued entries of each probe.
     pub entry_counts: Vec<u32>,
-    /// The allowed rows of each shard, or nothing if all rows are allowed.
-    prefilters: Vec<Cow<'a, Bitset>>,
     runs: Vec<Run>,
     /// Source indexes, each with its part of `runs`.
     source_runs: Vec<(u32, Range<usize>)>,
 }
 
-impl<'a> RunReader<'a> {
-    pub fn new(scanner: &mut Scanner<'a>) -> Self {
+impl RunReader {
+    pub fn new(scanner: &mut Scanner) -> Self {
         // Replicas remove deleted rows at different times. If those were queued, they would shift
         // the scanner's batches and the median probe, and so change the result.
         scanner.is_prefiltered = scanner.sources.has_excluded_rows;
         Self {
             entry_counts: Vec::new(),
-            prefilters: Vec::new(),
             source_runs: Vec::with_capacity(scanner.sources.segments.len()),
             runs: Vec::with_capacity(2 * MIN_BATCH_LEN),
         }
     }
 
     /// Scans `lists`, the newest probes of `scanner`, in all segments.
-    pub fn scan_lists(&mut self, scanner: &mut Scanner<'a>, lists: &[ListId]) {
-        if scanner.is_prefiltered && self.prefilters.is_empty() {
-            self.prefilters = scanner.sources.flatten_allowed_rows();
-        }
+    pub fn scan_lists(&mut self, scanner: &mut Scanner, lists: &[ListId]) {
         self.entry_counts
             .resize(scanner.probe_table.probes.len(), 0);
         let segments = &scanner.sources.segments;
@@ -107,7 +99,7 @@ impl<'a> RunReader<'a> {
         };
         if sections.run_lists.len() <= lists.len() {
             for (run_index, list) in sections.run_lists.iterate_lists().enumerate() {
-                let probe_index = scanner.probe_table.probe_indexes[list as usize] as usize;
+                let probe_index = scanner.probe_table.probe_indexes.get_index(list) as usize;
                 let is_new = probe_index.wrapping_sub(first_probe_index) < lists.len();
                 push_run_if(is_new, probe_index, run_index);
             }
@@ -173,7 +165,7 @@ impl<'a> RunReader<'a> {
             |entry_count: usize| 1 + entry_count * size_of::<Row>() / CACHE_LINE_BYTES;
         let mut allowed_entries = Vec::with_capacity(1024);
         for (source_index, indexes) in &self.source_runs {
-            let allowed_rows = &self.prefilters[segments[*source_index as usize].shard_index];
+            let allowed_rows = segments[*source_index as usize].allowed_rows;
             for index in indexes.clone() {
                 while prefetched_line_count < ROW_PREFETCH_LINE_COUNT
                     && let Some((_, rows)) = later_runs.next()
@@ -183,7 +175,16 @@ impl<'a> RunReader<'a> {
                 }
                 let ((start, rows), old_len) = (runs[index], allowed_entries.len());
                 prefetched_line_count -= count_lines(rows.len());
-                append_allowed_entries(start, rows, allowed_rows, &mut allowed_entries);
+                let output = &mut allowed_entries;
+                // Each form has a loop of its own.
+                match allowed_rows {
+                    AllowedRows::Shared(set) => {
+                        append_allowed_entries(start, rows, |row| set.contains(row), output)
+                    }
+                    AllowedRows::Flat(set) => {
+                        append_allowed_entries(start, rows, |row| set.contains(row), output)
+                    }
+                }
                 self.entry_counts[self.runs[index].probe_index as usize] +=
                     (allowed_entries.len() - old_len) as u32;
             }
@@ -198,11 +199,11 @@ impl<'a> RunReader<'a> {
 fn append_allowed_entries(
     mut start: u32,
     rows: &[Row],
-    allowed_rows: &Bitset,
+    is_allowed: impl Fn(Row) -> bool,
     output: &mut Vec<u32>,
 ) {
     for rows in rows.chunks(64) {
-        let push_bit = |mask: u64, &row: &Row| 2 * mask + u64::from(allowed_rows.contains(row));
+        let push_bit = |mask: u64, &row: &Row| 2 * mask + u64::from(is_allowed(row));
         let (blocks, tail) = rows.as_chunks::<8>();
         let mut mask = tail.iter().rfold(0, push_bit);
         for block in blocks.iter().rev() {

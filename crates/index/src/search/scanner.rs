@@ -228,7 +228,10 @@ impl<'a> Scanner<'a> {
                     - 1]
                 .1,
                 row: trailer.row,
-                probe_index: self.probe_table.probe_indexes[trailer.get_list(layout) as usize],
+                probe_index: self
+                    .probe_table
+                    .probe_indexes
+                    .get_index(trailer.get_list(layout)),
                 is_duplicate: false,
             }
         };

@@ -133,8 +133,8 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// The allowed rows of each shard.
-    pub fn flatten_allowed_rows(&self) -> Vec<Cow<'a, Bitset>> {
+    /// The allowed rows of each shard. Only for a scan of all of them, since it may copy.
+    fn flatten_allowed_rows(&self) -> Vec<Cow<'a, Bitset>> {
         self.shards
             .iter()
             .map(|shard| shard.allowed_rows.to_bitset())
