@@ -184,12 +184,18 @@ impl<'a> Sections<'a> {
 
 #[inline]
 fn find_ordinal(row_words: &[RowWord], row: Row) -> usize {
+    find_row_word(row_words, row).get_ordinal(row)
+}
+
+/// Returns the word of `row`, or the next one. `row` is within the range of `row_words`.
+#[inline]
+pub fn find_row_word(row_words: &[RowWord], row: Row) -> RowWord {
     // Word indexes are distinct, which leaves one word to search if the rows are dense.
     let last = row_words.len() - 1;
     let start = last.saturating_sub((row_words[last].word_index - row / 64) as usize);
     let end = last.min((row / 64 - row_words[0].word_index) as usize);
     let words = &row_words[start..=end];
-    words[words.partition_point(|word| word.word_index < row / 64)].get_ordinal(row)
+    words[words.partition_point(|word| word.word_index < row / 64)]
 }
 
 /// Immutable postings of distinct, arbitrarily sparse rows under one codebook.

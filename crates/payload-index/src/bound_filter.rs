@@ -5,6 +5,7 @@ use liveshard_rows::{Bitset, Row, RowSet};
 use crate::{
     bound_expression::{SMALL_SUPERSET_LEN, WORD_COST_NS, find_smallest_superset},
     expression::{Expression, Threshold, Truth},
+    possible_rows::PossibleRows,
     row_test::{ROW_TEST_COST_NS, RowTest},
 };
 
@@ -95,10 +96,10 @@ impl<'a> BoundFilter<'a> {
     }
 
     /// `Matches::possible_rows` in the form that a vector search tests.
-    pub fn find_possible_rows(&self) -> Bitset {
+    pub fn find_possible_rows(&self) -> PossibleRows {
         match self.plan_materialization() {
-            (Some(superset_len), _) => self.to_bitset(&self.list_possible_rows(superset_len)),
-            (None, _) => self.combine_bitsets(),
+            (Some(superset_len), _) => self.convert_rows(self.list_possible_rows(superset_len)),
+            (None, _) => PossibleRows::Flat(self.combine_bitsets()),
         }
     }
 
@@ -127,10 +128,16 @@ impl<'a> BoundFilter<'a> {
         (superset_len, cost_ns + word_count * WORD_COST_NS)
     }
 
-    fn to_bitset(&self, rows: &[Row]) -> Bitset {
-        let mut bitset = Bitset::with_capacity_for(self.live_rows);
-        bitset.insert_rows(rows);
-        bitset
+    /// `rows` may be unordered and have duplicates.
+    fn convert_rows(&self, mut rows: Vec<Row>) -> PossibleRows {
+        if rows.len() > self.live_rows.len() / SPARSE_ROW_RATIO {
+            let mut bitset = Bitset::with_capacity_for(self.live_rows);
+            bitset.insert_rows(&rows);
+            return PossibleRows::Flat(bitset);
+        }
+        rows.sort_unstable();
+        rows.dedup();
+        PossibleRows::Listed(rows)
     }
 
     /// Tests the rows of the superset. The result is unordered and may have duplicates.
@@ -149,20 +156,14 @@ impl<'a> BoundFilter<'a> {
     }
 
     fn find_superset_matches(&self, superset_len: usize) -> (RowSet, RowSet) {
-        let to_row_set = |rows: &mut [Row]| {
-            if rows.len() > self.live_rows.len() / SPARSE_ROW_RATIO {
-                return self.to_bitset(rows).to_row_set();
-            }
-            rows.sort_unstable();
-            RowSet::from_words(rows.iter().map(|row| (*row as usize / 64, 1 << (row % 64))))
-        };
-        let mut rows = self.list_possible_rows(superset_len);
-        let possible_rows = to_row_set(&mut rows);
-        if self.is_exact {
-            return (possible_rows, RowSet::default());
+        let rows = self.list_possible_rows(superset_len);
+        let mut unverified_rows = Vec::new();
+        if !self.is_exact {
+            unverified_rows.extend(rows.iter().filter(|&&row| self.is_unverified(row)));
         }
-        rows.retain(|&row| self.is_unverified(row));
-        (possible_rows, to_row_set(&mut rows))
+        [rows, unverified_rows]
+            .map(|rows| self.convert_rows(rows).to_row_set())
+            .into()
     }
 
     fn combine_bitsets(&self) -> Bitset {

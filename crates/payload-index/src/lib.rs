@@ -19,6 +19,7 @@ mod field_values;
 mod filter_size;
 mod geo_keys;
 mod pair_tree;
+mod possible_rows;
 mod row_test;
 mod value_rules;
 
@@ -29,5 +30,6 @@ pub use field_index::FieldIndex;
 pub use field_order::{FieldOrder, Rank};
 pub use field_values::{FieldValues, Term, encode_value_text, encode_values, extract_values};
 pub use filter_size::{FilterSize, estimate_path_bytes};
+pub use possible_rows::PossibleRows;
 pub use row_test::{ROW_TEST_COST_NS, RowSource};
 pub use value_rules::{FieldValuesV1, ValueRules};

@@ -8,7 +8,7 @@ use liveshard_index::{
     SearchScope, ShardPostings, try_find_candidates,
 };
 use liveshard_model::SearchEffort;
-use liveshard_payload_index::ROW_TEST_COST_NS;
+use liveshard_payload_index::{PossibleRows, ROW_TEST_COST_NS};
 use liveshard_rows::{Bitset, RowSet};
 use liveshard_runtime::request_scope::announce_cost;
 use liveshard_storage::{PostingGroup, VectorColumn};
@@ -98,7 +98,10 @@ pub(crate) async fn collect_candidates(
             columns: iterate_columns(selection, &request).collect(),
         };
         match &matching_rows {
-            Some(rows) => planner.search_rows(&rows.iter().map(Bitset::from_row_set).collect_vec()),
+            Some(rows) => {
+                let rows = rows.iter().map(Bitset::from_row_set);
+                planner.search_rows(&rows.map(PossibleRows::Flat).collect_vec())
+            }
             None => match planner.search_lazily() {
                 Err(AbandonReason::FilterTooSelective)
                     if selection.estimate.materialization_cost_ns <= max_cost_ns as f64 =>
@@ -249,16 +252,12 @@ impl Planner<'_> {
         })
     }
 
-    fn search_rows(&self, allowed_rows: &[Bitset]) -> Result<CandidateSet, AbandonReason> {
+    fn search_rows(&self, allowed_rows: &[PossibleRows]) -> Result<CandidateSet, AbandonReason> {
         let restrict_rows =
             |shard_index: usize, rows| allowed_rows[shard_index].select_members(rows);
-        let mut words = allowed_rows
-            .iter()
-            .flat_map(Bitset::as_words)
-            .filter(|&&word| word != 0);
-        let has_few_rows = words
-            .try_fold(self.limit * CANDIDATES_PER_RESULT, |count, word| {
-                count.checked_sub(word.count_ones() as usize)
+        let has_few_rows = (allowed_rows.iter())
+            .try_fold(self.limit * CANDIDATES_PER_RESULT, |count, rows| {
+                rows.subtract_from(count)
             })
             .is_some();
         if self.request.effort == SearchEffort::Exact || has_few_rows {
@@ -283,10 +282,11 @@ impl Planner<'_> {
         let groups = groups.iter().map(|(shard_index, group, rows)| GroupRows {
             shard_index: *shard_index,
             group,
-            rows: rows.as_ref().map_or(
-                AllowedRows::Flat(&allowed_rows[*shard_index]),
-                AllowedRows::Shared,
-            ),
+            rows: match (rows, &allowed_rows[*shard_index]) {
+                (Some(rows), _) => AllowedRows::Shared(rows),
+                (None, PossibleRows::Flat(rows)) => AllowedRows::Flat(rows),
+                (None, PossibleRows::Listed(rows)) => AllowedRows::Listed(rows),
+            },
         });
         Ok(CandidateSet {
             indexed: self.search_groups(groups, None)?,

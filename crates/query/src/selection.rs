@@ -12,9 +12,9 @@ use std::{
 use liveshard_index::Candidate;
 use liveshard_model::{Error, Filter, FilterInput, FilterPayload, Result, YieldBudget};
 use liveshard_payload_index::{
-    BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, RowSource,
+    BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, PossibleRows, RowSource,
 };
-use liveshard_rows::{Bitset, RowSet};
+use liveshard_rows::RowSet;
 use liveshard_runtime::{
     Pool, Runtime,
     request_scope::{TemporaryMemory, announce_cost, is_scope_shared, reserve_temporary_memory},
@@ -151,7 +151,7 @@ impl Selection {
     }
 
     /// Returns the rows that the indexes do not rule out, per shard.
-    pub fn find_possible_rows(&self) -> Vec<Bitset> {
+    pub fn find_possible_rows(&self) -> Vec<PossibleRows> {
         (self.views.iter())
             .map(|view| {
                 self.compiled_filter

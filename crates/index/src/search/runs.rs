@@ -184,6 +184,12 @@ impl RunReader {
                     AllowedRows::Flat(set) => {
                         append_allowed_entries(start, rows, |row| set.contains(row), output)
                     }
+                    AllowedRows::Listed(_) => append_allowed_entries(
+                        start,
+                        rows,
+                        |row| allowed_rows.contains(row),
+                        output,
+                    ),
                 }
                 self.entry_counts[self.runs[index].probe_index as usize] +=
                     (allowed_entries.len() - old_len) as u32;

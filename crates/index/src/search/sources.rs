@@ -1,13 +1,11 @@
 //! The segments and allowed rows of one request, flattened for the inner loops.
 
-use std::borrow::Cow;
-
 use liveshard_model::PointId;
 use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, run_vectorized};
 
 use super::{Candidate, PointIdLookup, Postings, ShardPostings};
 use crate::PostingSegment;
-use crate::segment::{RowWord, Sections};
+use crate::segment::{RowWord, Sections, find_row_word};
 
 /// `visit_allowed_ordinals` passes the rows of this many words at a time.
 const BATCH_WORD_COUNT: usize = 1024;
@@ -17,6 +15,8 @@ const BATCH_WORD_COUNT: usize = 1024;
 pub enum AllowedRows<'a> {
     Shared(&'a RowSet),
     Flat(&'a Bitset),
+    /// Ascending and distinct. A scan of these takes no time for the other rows.
+    Listed(&'a [Row]),
 }
 
 impl<'a> AllowedRows<'a> {
@@ -24,7 +24,19 @@ impl<'a> AllowedRows<'a> {
         match self {
             Self::Shared(rows) => rows.len(),
             Self::Flat(rows) => rows.count_rows(),
+            Self::Listed(rows) => rows.len(),
         }
+    }
+
+    /// The bits of the 64 rows from `64 * word_index`.
+    #[inline(always)]
+    fn get_word(self, word_index: u32) -> u64 {
+        let word = match self {
+            Self::Shared(rows) => rows.as_words().get(word_index),
+            Self::Flat(rows) => rows.as_words().get(word_index as usize),
+            Self::Listed(_) => unreachable!("listed rows are looked up one by one"),
+        };
+        word.copied().unwrap_or(0)
     }
 
     #[inline(always)]
@@ -32,13 +44,7 @@ impl<'a> AllowedRows<'a> {
         match self {
             Self::Shared(rows) => rows.contains(row),
             Self::Flat(rows) => rows.contains(row),
-        }
-    }
-
-    fn to_bitset(self) -> Cow<'a, Bitset> {
-        match self {
-            Self::Shared(rows) => Cow::Owned(Bitset::from_row_set(rows)),
-            Self::Flat(rows) => Cow::Borrowed(rows),
+            Self::Listed(rows) => rows.binary_search(&row).is_ok(),
         }
     }
 }
@@ -93,7 +99,7 @@ impl<'a> Sources<'a> {
             match_count += allowed_count;
             // The matches of a filter can include rows without a vector, which inflate the count.
             has_excluded_rows |= allowed_count < shard_row_count
-                || matches!(shard.allowed_rows, AllowedRows::Flat(_));
+                || !matches!(shard.allowed_rows, AllowedRows::Shared(_));
         }
         Self {
             shards,
@@ -115,16 +121,28 @@ impl<'a> Sources<'a> {
 
     /// Calls `visit_batch` with a source index and ordinals of its allowed rows, in no particular order.
     pub fn visit_allowed_ordinals(&self, mut visit_batch: impl FnMut(usize, &mut [u32])) {
-        let row_sets = self.flatten_allowed_rows();
         let (mut words, mut ordinals) = ([(0, 0); BATCH_WORD_COUNT], Vec::new());
         for (source_index, source) in self.segments.iter().enumerate() {
-            let allowed_words = row_sets[source.shard_index].as_words();
-            for batch in source.sections.row_words.chunks(BATCH_WORD_COUNT) {
+            let row_words = source.sections.row_words;
+            if let AllowedRows::Listed(rows) = source.allowed_rows {
+                ordinals.clear();
+                ordinals
+                    .extend(find_listed_rows(row_words, rows).map(|(_, ordinal)| ordinal as u32));
+                visit_batch(source_index, &mut ordinals);
+                continue;
+            }
+            for batch in row_words.chunks(BATCH_WORD_COUNT) {
                 ordinals.clear();
                 run_vectorized(
                     #[inline(always)]
                     || {
-                        let word_count = find_allowed_words(batch, allowed_words, &mut words);
+                        let word_count = match source.allowed_rows {
+                            // With few matches this loop dominates, so it gets a copy of its own.
+                            AllowedRows::Flat(rows) => {
+                                find_allowed_words(batch, AllowedRows::Flat(rows), &mut words)
+                            }
+                            rows => find_allowed_words(batch, rows, &mut words),
+                        };
                         append_ordinals(batch, &mut words[..word_count], &mut ordinals);
                     },
                 );
@@ -133,33 +151,20 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// The allowed rows of each shard. Only for a scan of all of them, since it may copy.
-    fn flatten_allowed_rows(&self) -> Vec<Cow<'a, Bitset>> {
-        self.shards
-            .iter()
-            .map(|shard| shard.allowed_rows.to_bitset())
-            .collect()
-    }
-
     pub fn list_allowed_rows(&self) -> Vec<Candidate> {
         let mut candidates = Vec::new();
-        let row_sets = self.flatten_allowed_rows();
-        for &Source {
-            sections,
-            shard_index,
-            ..
-        } in &self.segments
-        {
-            let allowed_words = row_sets[shard_index].as_words();
-            for word in sections.row_words {
-                let mask = allowed_words
-                    .get(word.word_index as usize)
-                    .copied()
-                    .unwrap_or(0);
-                candidates.extend(
-                    word.iterate_rows(mask)
-                        .map(|(row, _)| Candidate { shard_index, row }),
-                );
+        for source in &self.segments {
+            let (row_words, shard_index) = (source.sections.row_words, source.shard_index);
+            let to_candidate = |(row, _)| Candidate { shard_index, row };
+            match source.allowed_rows {
+                AllowedRows::Listed(rows) => {
+                    candidates.extend(find_listed_rows(row_words, rows).map(to_candidate))
+                }
+                rows => candidates.extend(
+                    (row_words.iter())
+                        .flat_map(|word| word.iterate_rows(rows.get_word(word.word_index)))
+                        .map(to_candidate),
+                ),
             }
         }
         candidates.sort();
@@ -167,12 +172,23 @@ impl<'a> Sources<'a> {
     }
 }
 
+/// Yields those of the ascending `rows` that are in `row_words`, each with its ordinal.
+fn find_listed_rows(row_words: &[RowWord], rows: &[Row]) -> impl Iterator<Item = (Row, usize)> {
+    let start = rows.partition_point(|row| row / 64 < row_words[0].word_index);
+    let end = rows.partition_point(|row| row / 64 <= row_words[row_words.len() - 1].word_index);
+    rows[start..end].iter().filter_map(|&row| {
+        let word = find_row_word(row_words, row);
+        (word.word_index == row / 64 && word.bits >> (row % 64) & 1 == 1)
+            .then(|| (row, word.get_ordinal(row)))
+    })
+}
+
 /// Stores the indexes of the words of `batch` that have allowed rows, with the bits of those rows.
 /// Returns their number.
 #[inline(always)]
 fn find_allowed_words(
     batch: &[RowWord],
-    allowed_words: &[u64],
+    allowed_rows: AllowedRows,
     words: &mut [(usize, u64)],
 ) -> usize {
     let first_index = batch[0].word_index as usize;
@@ -185,7 +201,7 @@ fn find_allowed_words(
         } else {
             word.word_index as usize
         };
-        let bits = allowed_words.get(word_index).copied().unwrap_or(0);
+        let bits = allowed_rows.get_word(word_index as u32);
         words[count] = (index, bits);
         count += usize::from(bits != 0);
     }

@@ -1,5 +1,6 @@
 //! Tests of the public interface against exact search.
 
+mod allowed_rows;
 mod codebook;
 mod dataset;
 mod error_bounds;
