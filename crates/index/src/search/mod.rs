@@ -24,8 +24,8 @@ pub use effort::Effort;
 use plan::ListRanking;
 pub use plan::{ProbePlan, ReleasedProbePlan};
 use pool::Pool;
-use probe::Prober;
 pub use probe::compute_scan_effort;
+use probe::{ProbeOutcome, Prober};
 use scanner::Scanner;
 pub use sources::AllowedRows;
 
@@ -33,9 +33,12 @@ pub use sources::AllowedRows;
 /// search below the default effort accepts their misses.
 const CONFIDENCE_FACTOR: f32 = 1.15;
 
-/// Widens the bounds further in a scan of all codes, which serves distant queries. Almost equal
+/// Widens the bounds further for a hard query and in a scan of all codes. Almost equal
 /// vectors share their code errors, so one large error can exclude all results of such a query.
 const SCAN_CONFIDENCE_FACTOR: f32 = 1.5;
+
+/// A hard query or a scan of more matches sets `Pool::is_refined`.
+const MAX_UNREFINED_MATCH_COUNT: usize = 20_000;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Postings<'a> {
@@ -187,7 +190,7 @@ pub enum AbandonReason {
 
 /// Like `find_candidates`, for the allowed rows that also match `filter`, and only while the
 /// estimated cost stays below `max_cost_ns`. No caller can know the cost beforehand: a query that
-/// is unrelated to the data scans every code.
+/// is unrelated to the data scans at least the code budget.
 pub fn try_find_candidates(
     codebook: &Codebook,
     request: &CandidateRequest,
@@ -275,13 +278,22 @@ pub fn search_postings(
     let find_own_list =
         || (plan.own_list).unwrap_or_else(|| codebook.find_own_list(request.query, &query));
     let effort_factor = request.margin_factor * effort_percent as f32 / 100.0;
-    if !prober.probe_lists(find_own_list, effort_factor, row_share)? {
-        if has_wide_bounds {
-            effort.confidence *= SCAN_CONFIDENCE_FACTOR;
-        }
+    let mut outcome = prober.probe_lists(find_own_list, effort_factor, row_share)?;
+    if has_wide_bounds {
+        effort.confidence *= SCAN_CONFIDENCE_FACTOR;
+    }
+    // The narrow bounds have dropped rows, so each further attempt starts with an empty pool.
+    while outcome != ProbeOutcome::Complete {
         drop(scanner);
         scanner = create_scanner(effort);
-        scanner.scan_allowed_rows();
+        scanner.pool.is_refined = sources.match_count > MAX_UNREFINED_MATCH_COUNT
+            && codebook.get_layout().get_refinement_plane_count() > 0;
+        let ProbeOutcome::HardQuery { code_budget } = outcome else {
+            scanner.scan_allowed_rows();
+            break;
+        };
+        outcome = Prober::new(&mut scanner, &mut ranking, max_cost_ns)
+            .probe_hard_query(find_own_list, code_budget)?;
     }
     Ok(scanner.select_candidates())
 }

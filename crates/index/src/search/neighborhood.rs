@@ -17,6 +17,8 @@ struct Neighbor {
     squared_residual: f32,
     /// Whether only a length list found the row.
     is_found_by_length: bool,
+    /// Whether the row has the length of those in the length lists.
+    is_long: bool,
 }
 
 pub struct Neighborhood<'a> {
@@ -49,7 +51,9 @@ impl<'a> Neighborhood<'a> {
                 *value += offset;
             }
             let find_probe_index = |list| scanner.probe_table.find_probe_index(list);
+            let length = compute_squared_distance(&point, &codebook.space.origin).sqrt();
             neighbors.push(Neighbor {
+                is_long: length > codebook.get_max_ordinary_length(),
                 point: convert_point(point),
                 centroid: convert_point(centroid),
                 squared_residual,
@@ -83,6 +87,11 @@ impl<'a> Neighborhood<'a> {
 
     pub fn compute_distortion(&self) -> f32 {
         self.compute_average(|neighbor| neighbor.squared_residual)
+    }
+
+    /// Like `compute_distortion`, but counts none for the rows that length lists hold.
+    pub fn compute_ordinary_distortion(&self) -> f32 {
+        self.compute_average(|neighbor| f32::from(!neighbor.is_long) * neighbor.squared_residual)
     }
 
     pub fn compute_fraction_found_by_length(&self) -> f32 {

@@ -87,6 +87,9 @@ pub struct Pool<'a> {
     sources: &'a Sources<'a>,
     pub estimates: Vec<Estimate>,
     pub effort: Effort,
+    /// Whether estimates are refined before they are added. That costs more per row, but where
+    /// thousands of 1-bit estimates overlap, it raises the thresholds enough to reject most of them.
+    pub is_refined: bool,
     /// The mean by which the sample's scores exceed `sample_threshold`, in standard deviations.
     pub sample_lead: f32,
     /// The mean standard deviation of the sample's scores.
@@ -137,6 +140,7 @@ impl<'a> Pool<'a> {
             sources,
             estimates: Vec::with_capacity(1024),
             effort,
+            is_refined: false,
             sample_lead: MAX_LEAD,
             sample_deviation: 0.0,
             selection_bias: 0.0,
@@ -218,6 +222,11 @@ impl<'a> Pool<'a> {
         for index in 0..self.estimates.len() {
             let estimate = self.estimates[index];
             match self.indexes.entry(estimate.get_row_key()) {
+                // Both entries of a row lead to the same refined estimate.
+                Entry::Occupied(entry) if self.is_refined => {
+                    let probe_index = &mut self.estimates[*entry.get()].probe_index;
+                    *probe_index = estimate.probe_index.min(*probe_index);
+                }
                 Entry::Occupied(entry) => self.estimates[*entry.get()].merge_estimate(&estimate),
                 Entry::Vacant(entry) => {
                     entry.insert(len);

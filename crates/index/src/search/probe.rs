@@ -1,5 +1,7 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
+mod budget;
+
 use liveshard_model::SearchEffort;
 
 use super::AbandonReason;
@@ -28,12 +30,12 @@ const MAX_RANDOM_LEAD: f32 = 1.05;
 /// the best, in standard deviations of an estimate times the square root of the dimension.
 const MAX_REACHABLE_GAP: f32 = 5.0;
 
-/// Above this `Neighborhood::compute_distance_ratio`, a search scans all matches. Between 1 and this,
+/// Above this `Neighborhood::compute_distance_ratio`, a query is hard. Between 1 and this,
 /// it multiplies its probes by the fourth power. Of real queries, 99% are below 1.4.
 const MAX_DISTANCE_RATIO: f32 = 2.0;
 
 /// From this `Neighborhood::compute_fraction_found_by_length`, the centroids do not lead to the best
-/// rows, and a search scans all matches.
+/// rows, and the query is hard.
 const MAX_FRACTION_FOUND_BY_LENGTH: f32 = 0.35;
 
 /// The next three constants multiply the probes of a converged search. They are fitted; see
@@ -58,8 +60,11 @@ fn estimate_entry_ns(dimension: usize) -> f32 {
     1.0 + dimension as f32 / 128.0
 }
 
-/// Returns an effort at which a search of `vector_count` vectors scans all their codes.
+/// Returns an effort at which a search of `vector_count` vectors scans all their codes. Above
+/// `MAX_SCANNED_VECTOR_COUNT`, it may instead probe over 100 times as many lists as the default.
 pub fn compute_scan_effort(vector_count: u64, dimension: usize) -> SearchEffort {
+    const MAX_SCANNED_VECTOR_COUNT: u64 = 5_000_000;
+    let vector_count = vector_count.min(MAX_SCANNED_VECTOR_COUNT);
     let scan_ns = vector_count as f32 * (SCANNED_ROW_NS + estimate_entry_ns(dimension));
     // The surplus covers the centroids, and shards of unequal sizes.
     SearchEffort::Scaled((800.0 + 150.0 * scan_ns / FULL_SCAN_BUDGET_NS) as u32)
@@ -83,6 +88,17 @@ pub fn estimate_probe_count(codebook: &Codebook, match_count: u64, limit: usize)
     let sample_fraction = limit.saturating_add(EXTRA_SAMPLE_COUNT) as f32 / match_count as f32;
     // Four rounds.
     choose_first_probe_count(codebook, codebook.effort.late_fraction, sample_fraction) * 27 / 8
+}
+
+/// How a search continues after `Prober::probe_lists`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ProbeOutcome {
+    Complete,
+    /// Convergence is no evidence for this query, so it needs `Prober::probe_hard_query`.
+    HardQuery {
+        code_budget: f32,
+    },
+    ScanRequired,
 }
 
 pub struct Prober<'a, 'b> {
@@ -111,34 +127,64 @@ impl<'a, 'b> Prober<'a, 'b> {
         }
     }
 
-    /// Returns false if all matches must be scanned instead. `effort_factor` is 1 at the default
-    /// effort, and the searched shards hold `row_share` of all rows.
+    /// `effort_factor` is 1 at the default effort, and the searched shards hold `row_share` of all rows.
     pub fn probe_lists(
         mut self,
         find_own_list: impl FnOnce() -> ScoredList,
         effort_factor: f32,
         row_share: f32,
-    ) -> Result<bool, AbandonReason> {
-        let scan_ns = self.estimate_scan_ns();
+    ) -> Result<ProbeOutcome, AbandonReason> {
         // Each multiple of the default effort adds one budget that needs no reason to be spent.
-        let scan_factor = scan_ns / (row_share * FULL_SCAN_BUDGET_NS);
-        if scan_factor > effort_factor - 1.0 && !self.scanner.pool.effort.requires_scan {
-            if !self.probe_until_converged()? {
-                return Ok(false);
-            }
-            let unfiltered_factor = scan_factor / self.scanner.sources.get_selectivity();
-            if unfiltered_factor > effort_factor || !self.may_miss_isolated_match() {
-                if self.scanner.query.is_dot {
-                    self.scan_list(find_own_list());
-                }
-                self.scan_length_lists();
-                if let Some(factor) = self.choose_probe_factor(effort_factor) {
-                    return self.multiply_probes(effort_factor * factor);
-                }
-            }
+        let scan_factor = self.estimate_scan_ns() / (row_share * FULL_SCAN_BUDGET_NS);
+        if scan_factor <= effort_factor - 1.0 || self.scanner.pool.effort.requires_scan {
+            return self.require_scan();
         }
-        self.check_cost(scan_ns)?;
-        Ok(false)
+        let code_budget = self.compute_code_budget(effort_factor);
+        let is_converged = self.probe_until_converged(code_budget)?;
+        if is_converged {
+            let unfiltered_factor = scan_factor / self.scanner.sources.get_selectivity();
+            if unfiltered_factor <= effort_factor && self.may_miss_isolated_match() {
+                return self.require_scan();
+            }
+            self.scan_unranked_lists(find_own_list);
+        }
+        let neighborhood = Neighborhood::new(self.scanner);
+        let code_budget = code_budget * self.choose_budget_factor(&neighborhood, effort_factor);
+        if is_converged && let Some(factor) = self.choose_probe_factor(&neighborhood, effort_factor)
+        {
+            let probe_count = effort_factor * factor * self.scanner.probe_table.probes.len() as f32;
+            return self.probe_within_budget(probe_count as usize, code_budget);
+        }
+        if self.scanner.sources.match_count as f32 <= code_budget {
+            return self.require_scan();
+        }
+        Ok(ProbeOutcome::HardQuery { code_budget })
+    }
+
+    /// Probes from the first list until `code_budget` is spent. Never returns `HardQuery`.
+    pub fn probe_hard_query(
+        mut self,
+        find_own_list: impl FnOnce() -> ScoredList,
+        code_budget: f32,
+    ) -> Result<ProbeOutcome, AbandonReason> {
+        let outcome = self.probe_within_budget(usize::MAX, code_budget)?;
+        if outcome == ProbeOutcome::Complete {
+            self.scan_unranked_lists(find_own_list);
+        }
+        Ok(outcome)
+    }
+
+    fn require_scan(&self) -> Result<ProbeOutcome, AbandonReason> {
+        self.check_cost(self.estimate_scan_ns())?;
+        Ok(ProbeOutcome::ScanRequired)
+    }
+
+    /// Scans the lists that a dot product query needs whatever their rank.
+    fn scan_unranked_lists(&mut self, find_own_list: impl FnOnce() -> ScoredList) {
+        if self.scanner.query.is_dot {
+            self.scan_list(find_own_list());
+            self.scan_length_lists();
+        }
     }
 
     /// Scans each length list whose lengths can make a result of a row at the end of the sample.
@@ -169,7 +215,7 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// Convergence shows only that the probed lists are exhausted. That the others are worse follows
     /// if the query lies among its neighbors. Returns the factor by which to multiply the probes, or
     /// `None` if a better row may be in any list.
-    fn choose_probe_factor(&self, effort_factor: f32) -> Option<f32> {
+    fn choose_probe_factor(&self, neighborhood: &Neighborhood, effort_factor: f32) -> Option<f32> {
         let Scanner {
             codebook, query, ..
         } = *self.scanner;
@@ -178,7 +224,6 @@ impl<'a, 'b> Prober<'a, 'b> {
         {
             return Some(1.0);
         }
-        let neighborhood = Neighborhood::new(self.scanner);
         let distance_ratio = neighborhood.compute_distance_ratio();
         let dimension = codebook.space.params.dimension.min(query.values.len()) as f32;
         let has_random_neighbors = self.may_miss_isolated_match()
@@ -186,7 +231,7 @@ impl<'a, 'b> Prober<'a, 'b> {
                 < MAX_RANDOM_COSINE_LEAD / dimension.sqrt();
         let ranking_factor = match effort_factor < 1.0 {
             true => 1.0,
-            false => self.compute_ranking_factor(&neighborhood),
+            false => self.compute_ranking_factor(neighborhood),
         };
         (distance_ratio < MAX_DISTANCE_RATIO
             && neighborhood.compute_fraction_found_by_length() < MAX_FRACTION_FOUND_BY_LENGTH
@@ -197,12 +242,15 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// Returns at least 1, and more if the best rows are only loosely related to their centroids.
     fn compute_ranking_factor(&self, neighborhood: &Neighborhood) -> f32 {
         let gap = self.centroid_range.get_score_gap() / self.scanner.pool.sample_deviation;
-        let distortion_ratio =
-            neighborhood.compute_distortion() / self.scanner.codebook.get_mean_distortion();
         // `max` ignores the NaN of exact codes.
         (1.0 + PROBE_FACTOR_OF_LENGTH_LISTS * neighborhood.compute_fraction_found_by_length())
             .max((MIN_RELIABLE_GAP / gap).powi(2))
-            .max((distortion_ratio / MAX_DISTORTION_RATIO).powi(2))
+            .max(self.compute_distortion_factor(neighborhood.compute_distortion()))
+    }
+
+    /// Exceeds 1 if the centroids do not describe rows with this mean squared residual.
+    fn compute_distortion_factor(&self, distortion: f32) -> f32 {
+        (distortion / self.scanner.codebook.get_mean_distortion() / MAX_DISTORTION_RATIO).powi(2)
     }
 
     /// Convergence assumes that a good row is near other good rows. The best rows give no evidence of
@@ -222,20 +270,6 @@ impl<'a, 'b> Prober<'a, 'b> {
                 < MAX_REACHABLE_GAP * pool.sample_deviation * dimension.sqrt()
     }
 
-    /// Returns false if scanning all matches is cheaper.
-    fn multiply_probes(&mut self, factor: f32) -> Result<bool, AbandonReason> {
-        let old_count = self.scanner.probe_table.probes.len();
-        let list_count = self.scanner.codebook.get_list_count();
-        let probe_count = list_count.min((factor * old_count as f32) as usize);
-        if probe_count > old_count {
-            if !self.is_probing_cheaper(probe_count as f32)? {
-                return Ok(false);
-            }
-            self.scan_probes(probe_count);
-        }
-        Ok(true)
-    }
-
     /// Does nothing if `list` already has a probe.
     fn scan_list(&mut self, list: ScoredList) {
         if self.scanner.probe_table.add_probe(list) {
@@ -249,19 +283,13 @@ impl<'a, 'b> Prober<'a, 'b> {
         self.run_reader.scan_lists(self.scanner, &lists);
     }
 
-    /// Returns false if scanning all matches is cheaper than continuing.
-    fn probe_until_converged(&mut self) -> Result<bool, AbandonReason> {
+    /// Returns false if continuing would exceed `code_budget`, or the cost of scanning all matches.
+    fn probe_until_converged(&mut self, code_budget: f32) -> Result<bool, AbandonReason> {
         let list_count = self.scanner.codebook.get_list_count();
-        let Scanner {
-            codebook,
-            sources,
-            pool,
-            ..
-        } = &*self.scanner;
         let first_count = choose_first_probe_count(
-            codebook,
-            pool.effort.late_fraction,
-            pool.merged_sample_count / sources.match_count as f32,
+            self.scanner.codebook,
+            self.scanner.pool.effort.late_fraction,
+            self.get_sample_fraction(),
         );
         let mut probe_count = first_count;
         let lists_per_match = list_count as f32 / self.scanner.sources.match_count as f32;
@@ -270,10 +298,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         let mut previous_ratio = 0.0;
         while self.is_probing_cheaper(expected_growth * probe_count as f32)? {
             self.scan_probes(probe_count);
-            let late_ratio = self
-                .scanner
-                .pool
-                .compute_late_ratio(self.find_median_probe());
+            let late_ratio = self.compute_late_ratio();
             // Each round costs more than the last, so it must promise more rows to be worthwhile.
             let tolerance = (probe_count as f32 / first_count as f32)
                 .powf(0.8)
@@ -281,9 +306,7 @@ impl<'a, 'b> Prober<'a, 'b> {
             // A sudden fall of the ratio is more often sampling noise than convergence.
             let is_converged = late_ratio <= tolerance && previous_ratio <= 1.5 * MAX_LATE_RATIO;
             if (is_converged
-                && self
-                    .centroid_range
-                    .is_order_significant(self.scanner.pool.sample_deviation))
+                && (self.centroid_range).is_order_significant(self.scanner.pool.sample_deviation))
                 || probe_count == list_count
             {
                 return Ok(true);
@@ -291,8 +314,19 @@ impl<'a, 'b> Prober<'a, 'b> {
             previous_ratio = late_ratio;
             expected_growth = (late_ratio / MAX_LATE_RATIO).powi(2).clamp(1.0, 3.0);
             probe_count = list_count.min(probe_count + probe_count / 2);
+            if self.exceeds_budget(expected_growth * probe_count as f32, code_budget) {
+                break;
+            }
         }
         Ok(false)
+    }
+
+    fn get_sample_fraction(&self) -> f32 {
+        self.scanner.pool.merged_sample_count / self.scanner.sources.match_count as f32
+    }
+
+    fn compute_late_ratio(&mut self) -> f32 {
+        (self.scanner.pool).compute_late_ratio(self.run_reader.find_median_probe())
     }
 
     /// The fraction of the tested rows that the lazy filter rejected.
@@ -379,26 +413,5 @@ impl<'a, 'b> Prober<'a, 'b> {
             }
         }
         added_lists
-    }
-
-    /// The probe that holds the middle one of the scanned entries. Progress is counted in entries
-    /// because a filter can leave long sequences of lists empty.
-    fn find_median_probe(&self) -> usize {
-        let mut remaining = self
-            .run_reader
-            .entry_counts
-            .iter()
-            .map(|&count| i64::from(count))
-            .sum::<i64>()
-            / 2;
-        let is_before_median = |count: &&u32| {
-            remaining -= i64::from(**count);
-            remaining >= 0
-        };
-        self.run_reader
-            .entry_counts
-            .iter()
-            .take_while(is_before_median)
-            .count()
     }
 }

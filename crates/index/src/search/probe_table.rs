@@ -93,9 +93,36 @@ impl<'a> ProbeTable<'a> {
     /// vector that is longer than its centroid is shorter than any dot product query.
     #[inline(always)]
     pub fn get_entry_probe(&self, entry: EntryTrailer) -> Probe {
-        let list = entry.get_list(self.layout);
-        let mut probe = self.get_probe(list);
+        self.adapt_to_entry(self.get_probe(entry.get_list(self.layout)), entry)
+    }
+
+    /// Like `get_entry_probe`, but scores the lists that have no probe. It adds none for them, since
+    /// later rounds would then omit them. Existing probes of `entries` must be exact.
+    pub fn list_entry_probes(&self, entries: &[EntryTrailer]) -> Vec<Probe> {
+        let centroids = &self.codebook.table.lists;
+        let mut missing_lists: Vec<_> = (entries.iter().map(|entry| entry.get_list(self.layout)))
+            .filter(|&list| self.find_probe_index(list).is_none())
+            .map(|list| ScoredList { list, score: 0.0 })
+            .collect();
+        centroids.compute_scores(self.query, &mut missing_lists);
+        let mut missing_lists = missing_lists.iter().peekable();
+        let find_probe = |&entry: &EntryTrailer| {
+            let list = entry.get_list(self.layout);
+            let probe = match missing_lists.next_if(|scored| scored.list == list) {
+                Some(scored) => {
+                    self.create_probe(scored.score, &centroids.lengths[list as usize], 0.0)
+                }
+                None => self.get_probe(list),
+            };
+            self.adapt_to_entry(probe, entry)
+        };
+        entries.iter().map(find_probe).collect()
+    }
+
+    #[inline(always)]
+    fn adapt_to_entry(&self, mut probe: Probe, entry: EntryTrailer) -> Probe {
         if self.query.is_dot {
+            let list = entry.get_list(self.layout);
             let ratio = entry.scale / self.codebook.table.lists.lengths[list as usize];
             // The squared length of the residual, relative to that of the centroid.
             let squared_ratio =

@@ -12,7 +12,7 @@ use crate::kernels::{RecordBatch, sum_selected};
 impl Scanner<'_> {
     pub fn select_candidates(mut self) -> Vec<(Candidate, Option<ScoreEstimate>)> {
         let mut estimates = self.pool.take_best_estimates();
-        if self.codebook.get_layout().get_refinement_plane_count() > 0 {
+        if self.codebook.get_layout().get_refinement_plane_count() > 0 && !self.pool.is_refined {
             self.refine_estimates(&mut estimates);
             self.pool.add_estimates(estimates);
             estimates = self.pool.take_best_estimates();
@@ -63,7 +63,7 @@ impl Scanner<'_> {
             .collect()
     }
 
-    fn refine_estimates(&mut self, estimates: &mut [Estimate]) {
+    pub fn refine_estimates(&self, estimates: &mut [Estimate]) {
         let (layout, query) = (self.codebook.get_layout(), self.query);
         let plane_count = 1 + layout.get_refinement_plane_count();
         let codes = Self::locate_codes(self.sources, estimates);
@@ -74,14 +74,19 @@ impl Scanner<'_> {
         }
         let mut sums = vec![0; planes.len()];
         sum_selected(&query.levels, &planes, 0, &mut sums);
-        let lists = codes
-            .iter()
-            .map(|(entry, _)| read_trailer::<EntryTrailer>(entry).get_list(layout));
-        self.probe_table.score_exactly(lists);
+        let entries = Vec::from_iter(
+            codes
+                .iter()
+                .map(|(entry, _)| read_trailer::<EntryTrailer>(entry)),
+        );
+        let probes = self.probe_table.list_entry_probes(&entries);
 
-        let rows = codes.into_iter().zip(sums.chunks(plane_count));
-        for (estimate, ((entry, refinement), sums)) in estimates.iter_mut().zip(rows) {
-            let entry: EntryTrailer = read_trailer(entry);
+        let rows = codes
+            .into_iter()
+            .zip(sums.chunks(plane_count))
+            .zip(entries.into_iter().zip(probes));
+        for (estimate, (((_, refinement), sums), (entry, probe))) in estimates.iter_mut().zip(rows)
+        {
             let RefinementTrailer {
                 scale,
                 bias,
@@ -90,7 +95,6 @@ impl Scanner<'_> {
             let code_dot = sums
                 .iter()
                 .fold(0.0, |dot, &sum| 2.0 * dot + query.to_sign_dot(sum));
-            let probe = self.probe_table.get_entry_probe(entry);
             let code_deviation = variance.sqrt() * probe.anchor_squared_distance.sqrt();
             let rounding_deviation = (self.probe_table)
                 .compute_rounding_variance(probe.anchor_squared_distance)

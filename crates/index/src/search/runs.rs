@@ -26,7 +26,7 @@ struct Run {
 
 pub struct RunReader {
     /// The number of queued entries of each probe.
-    pub entry_counts: Vec<u32>,
+    entry_counts: Vec<u32>,
     runs: Vec<Run>,
     /// Source indexes, each with its part of `runs`.
     source_runs: Vec<(u32, Range<usize>)>,
@@ -42,6 +42,24 @@ impl RunReader {
             source_runs: Vec::with_capacity(scanner.sources.segments.len()),
             runs: Vec::with_capacity(2 * MIN_BATCH_LEN),
         }
+    }
+
+    pub fn count_entries(&self) -> u64 {
+        self.entry_counts.iter().copied().map(u64::from).sum()
+    }
+
+    /// The probe that holds the middle one of the scanned entries. Progress is counted in entries
+    /// because a filter can leave long sequences of lists empty.
+    pub fn find_median_probe(&self) -> usize {
+        let mut remaining = (self.count_entries() / 2) as i64;
+        let is_before_median = |count: &&u32| {
+            remaining -= i64::from(**count);
+            remaining >= 0
+        };
+        self.entry_counts
+            .iter()
+            .take_while(is_before_median)
+            .count()
     }
 
     /// Scans `lists`, the newest probes of `scanner`, in all segments.

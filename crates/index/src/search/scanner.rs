@@ -261,6 +261,9 @@ impl<'a> Scanner<'a> {
             self.filter_call_count += call_count;
             self.filter_rejection_count += call_count - estimates.len();
         }
+        if self.pool.is_refined {
+            self.refine_estimates(&mut estimates);
+        }
         self.pool.add_estimates(estimates);
     }
 

@@ -1,6 +1,7 @@
 //! Tests of the public interface against exact search.
 
 mod allowed_rows;
+mod code_budget;
 mod codebook;
 mod dataset;
 mod error_bounds;

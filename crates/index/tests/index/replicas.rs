@@ -11,7 +11,7 @@ use super::*;
 
 const SHARD_COUNT: usize = 4;
 
-struct Replica {
+pub struct Replica {
     index: ShardedIndex,
     /// The point id of each row of `index`, or `None` if the row is deleted.
     point_ids: Vec<Option<usize>>,
@@ -19,7 +19,7 @@ struct Replica {
 
 impl Replica {
     /// Stores `vectors` in random order. The last `deleted_count` of them are deleted.
-    fn new(vectors: &[EncodedVector], deleted_count: usize, segment_count: usize) -> Self {
+    pub fn new(vectors: &[EncodedVector], deleted_count: usize, segment_count: usize) -> Self {
         let mut ids = Vec::from_iter(0..vectors.len());
         ids.shuffle(&mut ChaCha8Rng::seed_from_u64(segment_count as u64));
         let rows = Vec::from_iter(ids.iter().map(|&id| vectors[id].clone()));
@@ -32,7 +32,7 @@ impl Replica {
     }
 
     /// Returns the best `limit` ids of each query, among the multiples of `id_step`.
-    fn search_queries(
+    pub fn search_queries(
         &self,
         dataset: &Dataset,
         codebook: &Codebook,
