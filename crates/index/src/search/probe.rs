@@ -283,7 +283,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         self.run_reader.scan_lists(self.scanner, &lists);
     }
 
-    /// Returns false if continuing would exceed `code_budget`, or the cost of scanning all matches.
+    /// Returns false if the pool is oversized, or if scanning all matches is cheaper than continuing.
     fn probe_until_converged(&mut self, code_budget: f32) -> Result<bool, AbandonReason> {
         let list_count = self.scanner.codebook.get_list_count();
         let first_count = choose_first_probe_count(
@@ -314,7 +314,7 @@ impl<'a, 'b> Prober<'a, 'b> {
             previous_ratio = late_ratio;
             expected_growth = (late_ratio / MAX_LATE_RATIO).powi(2).clamp(1.0, 3.0);
             probe_count = list_count.min(probe_count + probe_count / 2);
-            if self.exceeds_budget(expected_growth * probe_count as f32, code_budget) {
+            if self.is_pool_oversized(code_budget) {
                 break;
             }
         }

@@ -139,9 +139,16 @@ impl<'a> Sources<'a> {
                         let word_count = match source.allowed_rows {
                             // With few matches this loop dominates, so it gets a copy of its own.
                             AllowedRows::Flat(rows) => {
-                                find_allowed_words(batch, AllowedRows::Flat(rows), &mut words)
+                                let allowed_words = rows.as_words();
+                                let get_word =
+                                    |index| allowed_words.get(index).copied().unwrap_or(0);
+                                find_allowed_words(batch, get_word, &mut words)
                             }
-                            rows => find_allowed_words(batch, rows, &mut words),
+                            rows => find_allowed_words(
+                                batch,
+                                |index| rows.get_word(index as u32),
+                                &mut words,
+                            ),
                         };
                         append_ordinals(batch, &mut words[..word_count], &mut ordinals);
                     },
@@ -188,7 +195,7 @@ fn find_listed_rows(row_words: &[RowWord], rows: &[Row]) -> impl Iterator<Item =
 #[inline(always)]
 fn find_allowed_words(
     batch: &[RowWord],
-    allowed_rows: AllowedRows,
+    get_allowed_word: impl Fn(usize) -> u64,
     words: &mut [(usize, u64)],
 ) -> usize {
     let first_index = batch[0].word_index as usize;
@@ -201,7 +208,7 @@ fn find_allowed_words(
         } else {
             word.word_index as usize
         };
-        let bits = allowed_rows.get_word(word_index as u32);
+        let bits = get_allowed_word(word_index);
         words[count] = (index, bits);
         count += usize::from(bits != 0);
     }

@@ -75,6 +75,22 @@ fn small_values_in_place_of_zeros_do_not_lower_the_recall() {
     }
 }
 
+/// A known issue; see `journal/decisions/recall-of-sparse-queries.md`.
+#[test]
+#[should_panic(expected = "recall@10 is")]
+fn noise_of_a_hundredth_of_a_term_does_not_lower_the_recall() {
+    let [vectors, queries] =
+        [(20_000, 6, 1.0), (QUERY_COUNT, 2, 0.0)].map(|(count, term_count, exponent)| {
+            add_noise(
+                generate_term_vectors(count, 512, term_count, exponent),
+                -0.01..=0.01,
+            )
+        });
+    let dataset = Dataset::new(Distance::Cosine, [vectors, queries].concat(), QUERY_COUNT);
+    let fixture = Fixture::new(dataset, 20_000);
+    fixture.assert_default_recall(&fixture.all_ids, 10);
+}
+
 #[test]
 fn dense_queries_with_zero_padding_do_not_scan() {
     check_padded_queries_probe(0.0..=0.0);

@@ -10,8 +10,8 @@ const MIN_CODE_BUDGET: f32 = 250_000.0;
 /// eight times its codes.
 const FIRST_ROUND_COUNT: f32 = 18.0;
 
-/// Above this `Neighborhood::compute_distance_ratio`, the budget grows with its fourth power. Short and
-/// misspelled queries of real embeddings reached 2.5.
+/// Above this `Neighborhood::compute_distance_ratio`, the budget grows with its fourth power. Queries of
+/// real embeddings reached 2.8.
 const MAX_BUDGETED_DISTANCE_RATIO: f32 = 3.0;
 
 /// A spent budget grows by `BUDGET_GROWTH_FACTOR` while `Pool::compute_late_ratio` exceeds this.
@@ -39,13 +39,11 @@ impl Prober<'_, '_> {
         effort_factor * MIN_CODE_BUDGET.max(FIRST_ROUND_COUNT * first_code_count)
     }
 
-    /// Whether a search that has not converged, and expects to need `probe_count` probes, is a hard
-    /// query of more matches than it may scan.
-    pub(super) fn exceeds_budget(&self, probe_count: f32, code_budget: f32) -> bool {
+    /// Whether a search that has not converged should start over as a hard query.
+    pub(super) fn is_pool_oversized(&self, code_budget: f32) -> bool {
         let pool = &self.scanner.pool;
         self.scanner.sources.match_count as f32 > code_budget
-            && (probe_count * self.get_codes_per_list() > code_budget
-                || pool.estimates.len() > MAX_POOL_RATIO.saturating_mul(pool.sample_count))
+            && pool.estimates.len() > MAX_POOL_RATIO.saturating_mul(pool.sample_count)
     }
 
     /// Returns at least 1, and more if rows that the centroids do not describe may be results. Those
