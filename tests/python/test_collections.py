@@ -65,8 +65,8 @@ def test_alias_follows_its_collection(client: QdrantClient, name: str) -> None:
 
 
 def test_errors_name_their_cause(client: QdrantClient, name: str) -> None:
-    with expect_error(400, "does not support sparse vectors"):
-        client.create_collection(name, sparse_vectors_config={"x": models.SparseVectorParams()})
+    with expect_error(400, "does not support shard keys"):
+        client.create_collection(name, VECTOR_PARAMS, sharding_method=models.ShardingMethod.CUSTOM)
     with expect_error(422, "shard_number"):
         client.create_collection(name, VECTOR_PARAMS, shard_number=1_000_000)
     client.create_collection(name, VECTOR_PARAMS)

@@ -146,7 +146,7 @@ pub fn select_search_effort(exact: Option<bool>, hnsw_ef: Option<u64>) -> Search
 
 /// Responses carry a bare vector instead of a map when the unnamed vector is the only one.
 pub fn get_bare_vector(vectors: &NamedVectors) -> Option<&Vector> {
-    vectors.get("").filter(|_| vectors.len() == 1)
+    (vectors.get("")).filter(|vector| vectors.len() == 1 && vector.as_sparse().is_none())
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]

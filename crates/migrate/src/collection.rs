@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 use anyhow::{Context, Result, ensure};
 use liveshard_cli_support::rest_client::{RestClient, ServerError};
 use liveshard_model::{MigrationLock, MigrationToken};
+use liveshard_model::{NamedVectors, Vector};
 use liveshard_runtime::Backoff;
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -44,14 +45,30 @@ impl Point {
     }
 
     /// The name of an unnamed vector is empty.
-    pub fn parse_vectors(&self) -> serde_json::Result<BTreeMap<String, Vec<f32>>> {
-        match self.vector.get() {
-            text if text.starts_with('[') => {
-                Ok([(String::new(), serde_json::from_str(text)?)].into())
-            }
-            text => serde_json::from_str(text),
-        }
+    pub fn parse_vectors(&self) -> serde_json::Result<NamedVectors> {
+        let texts: BTreeMap<String, &RawValue> = match self.vector.get() {
+            text if text.starts_with('[') => [(String::new(), &*self.vector)].into(),
+            text => serde_json::from_str(text)?,
+        };
+        (texts
+            .into_iter()
+            .map(|(name, text)| Ok((name, parse_vector(text.get())?))))
+        .collect()
     }
+}
+
+fn parse_vector(text: &str) -> serde_json::Result<Vector> {
+    #[derive(Deserialize)]
+    struct SparseBody {
+        indices: Vec<u32>,
+        values: Vec<f32>,
+    }
+
+    if text.starts_with('[') {
+        return serde_json::from_str::<Vec<f32>>(text).map(Vector::from);
+    }
+    let body: SparseBody = serde_json::from_str(text)?;
+    Vector::from_sparse(&body.indices, &body.values).map_err(serde::de::Error::custom)
 }
 
 #[derive(Deserialize)]

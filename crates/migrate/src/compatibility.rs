@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::{
     collection::Point,
-    schema::{list_entries, list_index_changes, list_vectors, parse_dense_vectors},
+    schema::{list_entries, list_index_changes, list_vectors, parse_vector_schema},
 };
 
 /// Covers all but the points. `creation_request` matters only if `target_info` is `None`.
@@ -36,16 +36,23 @@ pub fn list_incompatibilities(
             );
         }
     }
-    for (key, request) in isolate_parameters(&json!({}), creation_request) {
-        if target_info.is_none() || key == "sparse_vectors" {
+    if target_info.is_none() {
+        for (name, params) in list_entries(&creation_request["sparse_vectors"]) {
+            let request = json!({"sparse_vectors": {name: params}});
+            errors.add_result(
+                &format!("vector {name:?}"),
+                check_collection_creation(&request),
+            );
+        }
+        for (key, request) in isolate_parameters(&json!({}), creation_request) {
             errors.add_new_error(
                 &format!("parameter {key:?}"),
                 check_collection_creation(&request),
             );
         }
     }
-    let vectors = parse_dense_vectors(source_info)?;
-    match target_info.map(parse_dense_vectors).transpose()? {
+    let vectors = parse_vector_schema(source_info)?;
+    match target_info.map(parse_vector_schema).transpose()? {
         None => {
             errors.add_result("name", validate_name(target_name));
             errors.add_new_error(
@@ -131,9 +138,11 @@ pub fn report_incompatible_points<'a>(
         let body = serde_json::to_vec(&BTreeMap::from([("points", [point])]))?;
         if let Err(error) = check_upsert(schema, &body) {
             let message = match point.parse_vectors() {
-                Ok(_) => error.to_string(),
                 // Qdrant returns null for a component that has overflowed float16.
-                Err(_) => "a vector has a component that is not a finite number".into(),
+                Err(_) if point.vector.get().contains("null") => {
+                    "a vector has a component that is not a finite number".into()
+                }
+                _ => error.to_string(),
             };
             eprintln!(
                 "Incompatible point {}: {}",

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use itertools::Itertools;
-use liveshard_model::{VectorParams, VectorSchema, limits::DEFAULT_REPLICATION_FACTOR};
+use liveshard_model::{
+    SparseParams, VectorParams, VectorSchema, limits::DEFAULT_REPLICATION_FACTOR,
+};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -49,8 +51,16 @@ pub fn list_entries(object: &Value) -> impl Iterator<Item = (&str, &Value)> {
     (object.as_object().into_iter().flatten()).map(|(key, value)| (key.as_str(), value))
 }
 
-/// Omits sparse vectors and multi-vectors.
-pub fn parse_dense_vectors(info: &Value) -> Result<VectorSchema> {
+/// Omits multi-vectors.
+pub fn parse_vector_schema(info: &Value) -> Result<VectorSchema> {
+    let sparse_vectors =
+        list_entries(&info["config"]["params"]["sparse_vectors"]).map(|(name, params)| {
+            let has_idf = params["modifier"] == "idf";
+            Ok((
+                name.to_owned(),
+                VectorParams::from_sparse(SparseParams { has_idf }),
+            ))
+        });
     (list_vectors(info).into_iter())
         .filter(|(_, params)| params["multivector_config"].is_null())
         .map(|(name, params)| {
@@ -61,6 +71,7 @@ pub fn parse_dense_vectors(info: &Value) -> Result<VectorSchema> {
             };
             Ok((name.to_owned(), params))
         })
+        .chain(sparse_vectors)
         .collect()
 }
 

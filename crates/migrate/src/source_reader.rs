@@ -11,7 +11,7 @@ use serde_json::{Value, json, value::to_raw_value};
 use crate::{
     collection::{Consistency, Point, PointId},
     comparison::{are_replicas_equal, merge_payloads},
-    schema::{list_entries, list_vectors, parse_dense_vectors},
+    schema::{list_vectors, parse_vector_schema},
     source::Source,
     staleness::Staleness,
 };
@@ -44,15 +44,15 @@ pub struct SourceReader {
 
 impl SourceReader {
     pub fn new(source: Arc<Source>, info: &Value, staleness: Option<&Staleness>) -> Result<Self> {
-        let (params, dense_vectors) = (&info["config"]["params"], parse_dense_vectors(info)?);
-        let has_only_dense_vectors = dense_vectors.len() == list_vectors(info).len()
-            && list_entries(&params["sparse_vectors"]).next().is_none();
+        let (params, schema) = (&info["config"]["params"], parse_vector_schema(info)?);
+        let is_schema_complete =
+            (list_vectors(info).iter()).all(|(name, _)| schema.contains_key(*name));
         Ok(Self {
             missing_urls_remedy: source.describe_missing_urls(1),
             source,
-            with_vector: match has_only_dense_vectors {
+            with_vector: match is_schema_complete {
                 true => true.into(),
-                false => dense_vectors.into_keys().collect(),
+                false => schema.into_keys().collect(),
             },
             has_shard_keys: params["sharding_method"] == "custom",
             consistency: match staleness {

@@ -163,6 +163,7 @@ pub enum CollectionStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Statistics {
     pub point_count: u64,
+    /// Only of dense vectors, which need a codebook.
     pub vector_counts: BTreeMap<VectorName, u64>,
     pub indexed_vector_count: u64,
     pub segment_count: u64,

@@ -1,7 +1,10 @@
 //! Search by a score that depends on several example vectors. Candidates are added until no other
 //! point can have a better score, or all points are scored. See `journal/bugs/search/discovery-recall.md`.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use liveshard_index::compute_score;
 use liveshard_model::{
@@ -325,6 +328,10 @@ impl ExampleRequest {
 
 /// The vectors in `terms` must have the same length.
 pub fn sum_weighted_vectors<'a>(terms: impl IntoIterator<Item = (&'a Vector, f64)>) -> Vector {
+    let mut terms = terms.into_iter().peekable();
+    if (terms.peek()).is_some_and(|(vector, _)| vector.as_sparse().is_some()) {
+        return sum_sparse_vectors(terms);
+    }
     let mut sums = Vec::new();
     for (vector, weight) in terms {
         sums.resize(vector.len(), 0.0);
@@ -333,4 +340,16 @@ pub fn sum_weighted_vectors<'a>(terms: impl IntoIterator<Item = (&'a Vector, f64
         }
     }
     sums.into_iter().map(|sum| sum as f32).collect()
+}
+
+fn sum_sparse_vectors<'a>(terms: impl Iterator<Item = (&'a Vector, f64)>) -> Vector {
+    let mut sums = BTreeMap::<u32, f64>::new();
+    for (vector, weight) in terms {
+        let vector = vector.as_sparse().expect("the examples have one kind");
+        for (index, value) in vector.iterate_elements() {
+            *sums.entry(index).or_default() += weight * f64::from(value);
+        }
+    }
+    let elements = sums.into_iter().map(|(index, sum)| (index, sum as f32));
+    Vector::from_sorted_elements(&Vec::from_iter(elements))
 }

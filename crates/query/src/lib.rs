@@ -27,6 +27,7 @@ mod scroll;
 mod search;
 mod selection;
 mod shard_groups;
+mod sparse;
 
 use std::sync::Arc;
 
@@ -54,6 +55,7 @@ pub use shard_groups::{
     GroupedViews, PartialHits, ShardOrigin, ViewOrigin, append_new_hits, merge_partial_hits,
     search_shard_groups,
 };
+pub use sparse::{Frequencies, SparseRequest, count_sparse_frequencies, search_sparse_vectors};
 
 /// One view of each of a set of distinct shards of one collection.
 pub type Views = Arc<[Arc<View>]>;

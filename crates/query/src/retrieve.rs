@@ -69,7 +69,7 @@ pub(crate) async fn read_records(
     projection: &Projection,
 ) -> Result<Vec<Record>> {
     let mut vector_names = Vec::new();
-    let mut vector_byte_count = 0;
+    let (mut dense_byte_count, mut sparse_names) = (0, Vec::new());
     for column in views
         .iter()
         .take(1)
@@ -82,12 +82,21 @@ pub(crate) async fn read_records(
         };
         if is_selected {
             vector_names.push(column.get_name());
-            vector_byte_count += column.get_params().dimension * size_of::<f32>();
+            dense_byte_count += column.get_params().dimension * size_of::<f32>();
+            sparse_names.extend(column.get_params().sparse.map(|_| column.get_name()));
         }
     }
     let has_payload = projection.payload != PayloadSelector::None;
+    let get_vector_bytes = |Candidate { shard_index, row }| {
+        let columns =
+            (sparse_names.iter()).flat_map(|name| views[shard_index].get_vector_column(name));
+        dense_byte_count
+            + columns
+                .map(|column| column.get_vector_bytes(row))
+                .sum::<usize>()
+    };
     let get_byte_count = |candidate| {
-        vector_byte_count
+        get_vector_bytes(candidate)
             + if has_payload {
                 get_payload_len(views, candidate)
             } else {
@@ -102,7 +111,11 @@ pub(crate) async fn read_records(
 
     // The size of a partial payload is known only after its projection.
     let content_bytes = match path_count {
-        Some(_) => vector_byte_count * candidates.len(),
+        Some(_) => candidates
+            .iter()
+            .copied()
+            .map(get_vector_bytes)
+            .sum::<usize>(),
         None => candidates.iter().copied().map(get_byte_count).sum(),
     };
     let mut reserved_bytes = content_bytes.min(RESULT_BYTE_COUNT.max)
@@ -164,11 +177,14 @@ async fn attach_vectors(
         })
         .unzip();
     let vectors = read_vectors(views, name, &batch).await?;
+    let column = views[0]
+        .get_vector_column(name)
+        .expect("all shards have one schema");
     for (record, vector) in records.into_iter().zip_eq(vectors) {
         record
             .vectors
             .get_or_insert_default()
-            .insert(name.to_owned(), vector[..].into());
+            .insert(name.to_owned(), column.copy_vector(&vector));
     }
     Ok(())
 }

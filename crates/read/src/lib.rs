@@ -23,6 +23,7 @@ mod search_planning;
 mod serving;
 mod shard_groups;
 mod shard_reader;
+mod sparse_search;
 mod view_loads;
 
 pub use fan_out::read_shards;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use liveshard_index::SearchScope;
 use liveshard_model::{
     Condition, Distance, Examples, Projection, QueryRequest, QueryTarget, Result, ScoredRecord,
@@ -26,6 +26,7 @@ use crate::{
     request_memory::release_memory_above,
     requests::{read_page, retrieve_points},
     search_dispatch::run_searches,
+    sparse_search::{SparseSearch, run_sparse_searches},
 };
 
 /// The score of each hit of a query without a vector.
@@ -92,6 +93,7 @@ pub(crate) async fn execute_queries(
     let result_size = ResultSize::default();
     let hit_count = requests.iter().map(|request| request.limit).sum();
     let (mut searches, mut merges) = (Vec::new(), Vec::new());
+    let (mut sparse_searches, mut sparse_pages) = (Vec::new(), Vec::new());
     for (index, mut request) in requests.into_iter().enumerate() {
         let other_bytes = get_reserved_bytes().saturating_sub(result_size.get_memory_bytes());
         let retain_hits = |hits: &[ScoredRecord]| -> Result<()> {
@@ -145,6 +147,14 @@ pub(crate) async fn execute_queries(
                 continue;
             }
         };
+        let config = &resolved.collection.config;
+        if let Some(params) = config.get_vector_params(&request.vector_name)?.sparse {
+            let search_bytes = estimate_copy_bytes(&request.filter, &request.projection);
+            reserve_memory(2 * (search_bytes + size_of_val(&*vector))).await?;
+            sparse_pages.push((index, request.offset));
+            sparse_searches.push(SparseSearch::new(request, vector, params));
+            continue;
+        }
         let reranking = MmrReranking::plan_candidates(&mut request);
         let is_paged = is_paged && reranking.is_none();
         let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged)
@@ -163,11 +173,19 @@ pub(crate) async fn execute_queries(
         merges.push((index, search, page, reranking));
         tokio::task::coop::consume_budget().await;
     }
-    if searches.is_empty() {
-        return Ok(results);
-    }
     let search_counts = Vec::from_iter(merges.iter().map(|(_, _, plan, _)| plan.count_searches()));
-    let rankings = run_searches(executor, resolved, searches, &search_counts).await?;
+    let dense_rankings = OptionFuture::from(
+        (!searches.is_empty()).then(|| run_searches(executor, resolved, searches, &search_counts)),
+    );
+    let sparse_rankings = run_sparse_searches(&executor.reader, resolved, sparse_searches);
+    let (rankings, sparse_rankings) =
+        futures::try_join!(dense_rankings.map(Option::transpose), sparse_rankings)?;
+    for ((index, offset), hits) in sparse_pages.into_iter().zip(sparse_rankings) {
+        results[index].extend(hits.into_iter().skip(offset));
+    }
+    let Some(rankings) = rankings else {
+        return Ok(results);
+    };
     let mut outputs = rankings.into_iter();
     let (mut lookups, mut joined_pages) = (Vec::new(), Vec::new());
     for (index, search, plan, reranking) in merges {

@@ -17,6 +17,7 @@ use crate::{
     },
     remote_part::{RemoteParts, register_part_handler},
     serving::ReadServer,
+    sparse_search::SearchSparse,
 };
 
 /// Runs a [`ReadOperation`] on one replica of each shard, and serves those of other nodes.
@@ -56,6 +57,7 @@ impl ShardReader {
         reader.register_operation::<CountUuidFacets>();
         reader.register_operation::<Sample>();
         reader.register_operation::<SearchByExamples>();
+        reader.register_operation::<SearchSparse>();
         reader.register_operation::<FindIds>();
         reader.register_operation::<FindVersions>();
         reader.register_operation::<CollectStatistics>();

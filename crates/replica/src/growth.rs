@@ -49,11 +49,7 @@ pub async fn estimate_rewritten_bytes(
 
 fn estimate_write(view: &View, write: &ShardWrite) -> usize {
     // A point whose vectors change is stored again as a whole.
-    let estimate_point = |row| {
-        let columns = view.iterate_vector_columns();
-        let dimension: usize = columns.map(|column| column.get_params().dimension).sum();
-        view.get_payload_len(row) + dimension * size_of::<f32>()
-    };
+    let estimate_point = |row| view.get_payload_len(row) + view.estimate_vector_bytes(Some(row));
     let estimate_change = |id: PointId, change: &PointChange| match (change, view.find_row(id)) {
         (PointChange::UpdatePayload(update), Some(row))
             if !matches!(update, PayloadUpdate::Replace(_)) =>

@@ -26,6 +26,7 @@ mod record_repair;
 mod records;
 mod replica;
 mod row_allocator;
+mod sparse_postings;
 mod state;
 mod store;
 mod store_files;

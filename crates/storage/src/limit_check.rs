@@ -18,8 +18,8 @@ use crate::{
 const MAX_KEY_BYTES: usize = 6 * (limits::PATH_BYTE_COUNT.max + limits::PATH_STEP_COUNT.max);
 
 impl ShardWrite {
-    /// Whether the outcome can be `WriteOutcome::Rejected`. `total_dimension` is the sum of the
-    /// dimensions of the collection's vectors.
+    /// Whether the outcome can be `WriteOutcome::Rejected`. `total_dimension` is the sum of
+    /// `VectorParams::get_max_word_count` over the collection's vectors.
     pub fn may_exceed_limits(&self, total_dimension: usize) -> bool {
         self.has_merge(|_| true) || self.may_exceed_vector_limit(total_dimension)
     }
@@ -148,7 +148,9 @@ async fn evaluate_write(
     write: ShardWrite,
 ) -> Result<Result<usize, PointId>> {
     let columns = view.iterate_vector_columns();
-    let total_dimension = columns.map(|column| column.get_params().dimension).sum();
+    let total_dimension = columns
+        .map(|column| column.get_params().get_max_word_count())
+        .sum();
     let has_repeated_merge = write.has_repeated_merge();
     let may_exceed_vector_limit = write.may_exceed_vector_limit(total_dimension);
     let job_view = view.clone();

@@ -36,6 +36,8 @@ pub(crate) struct State {
     pub memtable_usage: MemtableUsage,
     /// While field indexes are being built: the rows whose changes they have not seen yet.
     pub payload_changes: Option<RoaringBitmap>,
+    /// While a sparse segment is being built: the rows that have been removed since its start.
+    pub removed_sparse_rows: Option<RoaringBitmap>,
     /// Whether the files may differ from the layouts.
     pub is_compaction_due: bool,
     pub last_write_time: Instant,
@@ -56,6 +58,7 @@ impl State {
             entry_indexing_cost_ns: 0,
             field_updates: Vec::new(),
             payload_changes: None,
+            removed_sparse_rows: None,
             is_compaction_due: true,
             last_write_time: now,
             view: Arc::new(view),
@@ -122,7 +125,7 @@ impl State {
         self.checkpoints.changes.vector_rows.insert(row);
         for (name, write) in point.vectors {
             let column_index = self.view.columns.iter().position(|column| {
-                column.get_name() == name && column.get_params().dimension == write.vector.len()
+                column.get_name() == name && column.get_params().is_vector_compatible(&write.vector)
             });
             let column_index = column_index.expect("a logged vector matches the schema");
             self.append_record(column_index + 1, row, bytemuck::cast_slice(&write.vector));
@@ -151,6 +154,9 @@ impl State {
         self.checkpoints.changes.vector_rows.insert(row);
         self.checkpoints
             .add_unsaved_bytes(size_of::<PointId>(), false);
+        if let Some(rows) = &mut self.removed_sparse_rows {
+            rows.insert(row);
+        }
         self.row_allocator.retire_row(row);
     }
 

@@ -210,10 +210,8 @@ impl ReplicaStore {
             plan.size.record_bytes += stored_bytes + estimate.max_payload_bytes;
             if estimate.writes_vectors {
                 plan.writes_vectors = true;
-                let dimensions = view
-                    .iterate_vector_columns()
-                    .map(|column| column.get_params().dimension);
-                plan.size.record_bytes += dimensions.sum::<usize>() * size_of::<f32>();
+                plan.size.record_bytes +=
+                    view.estimate_vector_bytes(row) + estimate.written_sparse_bytes;
             }
             // The payload between two operations is not measured before a filter parses it.
             let unmeasured_bytes = match transaction.has_filter && items.len() > 1 {
@@ -330,7 +328,7 @@ impl ReplicaStore {
         for &(column_index, row) in &staged.missing_vectors {
             let column = &view.columns[column_index];
             let write = VectorWrite {
-                vector: column.read_vectors(&[row]).await?[0][..].into(),
+                vector: column.copy_vector(&column.read_vectors(&[row]).await?[0]),
                 encoding: None,
             };
             point.vectors.push((column.get_name().into(), write));

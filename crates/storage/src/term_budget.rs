@@ -1,5 +1,5 @@
-//! Keeps the terms of payload indexes from exhausting a node's memory. A row whose terms do not fit
-//! is stored without them, and readers use its payload. See `journal/bugs/memory/index-terms-exhausted-memory.md`.
+//! Keeps the terms of payload and sparse indexes from exhausting a node's memory. A row whose terms do not fit
+//! is stored without them, and readers use its record. See `journal/bugs/memory/index-terms-exhausted-memory.md`.
 
 use std::{sync::Arc, time::Duration};
 
@@ -70,9 +70,14 @@ impl TermBudget {
 impl TermReservation {
     /// Grows to `term_count` terms if they fit.
     pub fn try_cover_terms(&mut self, term_count: usize) -> bool {
+        self.try_cover_bytes(term_count as u64 * TERM_BYTES)
+    }
+
+    /// Grows to `byte_count` if that fits.
+    pub fn try_cover_bytes(&mut self, byte_count: u64) -> bool {
         let runtime = &self.budget.runtime;
-        let added_bytes = (term_count as u64 * TERM_BYTES).saturating_sub(self.byte_count);
-        if term_count <= MAX_UNRESERVED_TERM_COUNT || added_bytes == 0 {
+        let added_bytes = byte_count.saturating_sub(self.byte_count);
+        if byte_count <= MAX_UNRESERVED_TERM_COUNT as u64 * TERM_BYTES || added_bytes == 0 {
             return true;
         }
         let mut usage = self.budget.usage.lock();

@@ -84,6 +84,7 @@ pub(crate) struct PointEstimate {
     pub cost_ns: usize,
     pub max_payload_bytes: usize,
     pub writes_vectors: bool,
+    pub written_sparse_bytes: usize,
 }
 
 struct StagedPoint {
@@ -245,7 +246,7 @@ impl Transaction {
 
     /// `payload_bytes` is the size of the stored payload.
     pub fn estimate_point(&self, items: &[Item], mut payload_bytes: usize) -> PointEstimate {
-        let mut writes_vectors = false;
+        let (mut writes_vectors, mut written_sparse_bytes) = (false, 0);
         let cost_ns = items.iter().fold(0usize, |cost_ns, item| {
             let Operation { write, pass_count } = &self.operations[item.position.0];
             let mut pass_count = *pass_count;
@@ -267,10 +268,14 @@ impl Transaction {
                 }
                 ShardWrite::Upsert(points) | ShardWrite::ConditionalUpsert { points, .. } => {
                     payload_bytes += points[item.position.1].payload.as_bytes().len();
+                    written_sparse_bytes += points[item.position.1].count_sparse_bytes();
                     writes_vectors = true;
                 }
-                ShardWrite::UpdateVectors { .. }
-                | ShardWrite::Change {
+                ShardWrite::UpdateVectors { points, .. } => {
+                    written_sparse_bytes += points[item.position.1].count_sparse_bytes();
+                    writes_vectors = true;
+                }
+                ShardWrite::Change {
                     change: PointChange::DeleteVectors(_),
                     ..
                 } => writes_vectors = true,
@@ -283,6 +288,7 @@ impl Transaction {
             cost_ns,
             max_payload_bytes: payload_bytes,
             writes_vectors,
+            written_sparse_bytes,
         }
     }
 
@@ -453,7 +459,7 @@ fn create_mutation(
             for (column_index, column) in view.iterate_vector_columns().enumerate() {
                 if let Some(row) = point.find_stored_vector(column) {
                     missing_vectors.push((column_index, row));
-                    missing_bytes += column.get_params().dimension * size_of::<f32>();
+                    missing_bytes += column.get_vector_bytes(row);
                 }
             }
             Mutation::Upsert(PointWrite {

@@ -3,7 +3,7 @@
 use std::{iter, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{ContentHash, Result, VectorParams};
+use liveshard_model::{ContentHash, Result, Vector, VectorParams};
 use liveshard_rows::{Row, RowSet};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -11,9 +11,10 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     PostingGroup, StoredCodebook,
     records::{ReadPriority, RecordLog},
+    sparse_postings::SparsePostings,
 };
 
-/// The components of a vector, in the memory of the memtable or of a read.
+/// The words of a [`Vector`], in the memory of the memtable or of a read.
 #[derive(Clone, Debug)]
 pub struct StoredVector(Bytes);
 
@@ -41,7 +42,7 @@ impl Deref for StoredVector {
     }
 }
 
-/// Each row of a column is either unindexed or belongs to exactly one posting group.
+/// Each row of a column is unindexed, in exactly one posting group, or in the sparse index.
 #[derive(Clone)]
 pub struct VectorColumn {
     name: Arc<str>,
@@ -52,6 +53,7 @@ pub struct VectorColumn {
     /// No group is empty.
     pub(crate) groups: Vec<PostingGroup>,
     next_group_id: u64,
+    pub(crate) sparse_postings: SparsePostings,
 }
 
 impl VectorColumn {
@@ -64,6 +66,7 @@ impl VectorColumn {
             log: RecordLog::default(),
             groups: Vec::new(),
             next_group_id: 0,
+            sparse_postings: SparsePostings::default(),
         }
     }
 
@@ -78,6 +81,20 @@ impl VectorColumn {
     /// The live rows that have this vector.
     pub fn get_rows(&self) -> &RowSet {
         &self.rows
+    }
+
+    /// The size of the vector of `row`, or 0 if it has none. It is found without I/O.
+    pub fn get_vector_bytes(&self, row: Row) -> usize {
+        match self.params.sparse {
+            _ if !self.rows.contains(row) => 0,
+            None => self.params.dimension * size_of::<f32>(),
+            Some(_) => self.log.get_record_len(self.log.get_sequence(row)),
+        }
+    }
+
+    /// `words` must have been read from this column.
+    pub fn copy_vector(&self, words: &StoredVector) -> Vector {
+        Vector::from_words(words[..].into(), self.params.sparse.is_some())
     }
 
     /// A counter that each written vector increments. Only its differences are meaningful.
@@ -167,9 +184,11 @@ impl VectorColumn {
         &mut self.groups[position]
     }
 
-    /// Removes `row` from the unindexed rows or from its group.
+    /// Removes `row` from the unindexed rows, its group or the sparse index.
     pub(crate) fn detach_row(&mut self, row: Row) {
-        self.unindexed_rows.remove(row);
+        if !self.unindexed_rows.remove(row) {
+            self.sparse_postings.index.remove_row(row);
+        }
         self.groups.retain_mut(|group| {
             group.is_draining |= group.rows.remove(row) && self.rows.contains(row);
             !group.rows.is_empty()

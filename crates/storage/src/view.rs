@@ -99,6 +99,16 @@ impl View {
             .get_record_len(self.payloads.get_sequence(row))
     }
 
+    /// An upper bound of the size of a point's vectors, apart from sparse vectors that a write adds.
+    /// `row` is that of the stored point.
+    pub fn estimate_vector_bytes(&self, row: Option<Row>) -> usize {
+        let sizes = self.columns.iter().map(|column| match column.get_params() {
+            params if params.sparse.is_none() => params.dimension * size_of::<f32>(),
+            _ => row.map_or(0, |row| column.get_vector_bytes(row)),
+        });
+        sizes.sum()
+    }
+
     /// Returns the verified payload of each of `rows`. Cache misses are read in parallel.
     pub async fn read_payloads(&self, rows: &[Row]) -> Result<Vec<Payload>> {
         Self::read_scattered_payloads(rows.iter().map(|&row| (self, row)).collect()).await
@@ -124,9 +134,16 @@ impl View {
             vector_counts: self
                 .columns
                 .iter()
+                .filter(|column| column.get_params().sparse.is_none())
                 .map(|column| (column.get_name().into(), column.rows.len() as u64))
                 .collect(),
-            indexed_vector_count: groups().map(|group| group.rows.len() as u64).sum(),
+            indexed_vector_count: (groups().map(|group| group.rows.len()))
+                .chain(
+                    self.columns
+                        .iter()
+                        .map(|column| column.count_sparse_indexed_rows()),
+                )
+                .sum::<usize>() as u64,
             segment_count: groups()
                 .flat_map(|group| group.iterate_postings())
                 .count()
@@ -157,6 +174,10 @@ impl View {
         self.iterate_missing_fields().next().is_some()
             || !self.lacks_term_memory && self.iterate_outdated_fields().next().is_some()
             || self.iterate_stale_columns().next().is_some()
+            || self
+                .columns
+                .iter()
+                .any(|column| column.has_sparse_backlog())
     }
 
     pub(crate) fn iterate_outdated_fields(

@@ -92,6 +92,14 @@ pub struct PointWrite {
     pub payload: Payload,
 }
 
+impl PointWrite {
+    pub(crate) fn count_sparse_bytes(&self) -> usize {
+        let vectors = self.vectors.iter().map(|(_, write)| &write.vector);
+        let sparse_vectors = vectors.filter(|vector| vector.as_sparse().is_some());
+        sparse_vectors.map(|vector| size_of_val(&**vector)).sum()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VectorWrite {
     pub vector: Vector,

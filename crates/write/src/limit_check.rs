@@ -53,7 +53,7 @@ pub(crate) async fn check_limits(
     work: &PendingWork,
 ) -> CollectionResult<()> {
     let vectors = resolved.collection.config.vectors.values();
-    let total_dimension = vectors.map(|params| params.dimension).sum();
+    let total_dimension = vectors.map(|params| params.get_max_word_count()).sum();
     let mut checks = Vec::new();
     let mut concurrent_shard_count = work.concurrent_shard_count.min(MAX_CONCURRENT_SHARDS);
     for (&shard_id, steps) in &work.steps {

@@ -79,7 +79,9 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
     let mut tuning: CollectionTuning = decode_tuning(&config.tuning)?;
 
     let mut map = HashMap::new();
-    for (vector_name, params) in &config.vectors {
+    for (vector_name, params) in
+        (config.vectors.iter()).filter(|(_, params)| params.sparse.is_none())
+    {
         let vector_tuning = tuning.vectors.remove(vector_name).unwrap_or_default();
         map.insert(vector_name.clone(), describe_vector(params, vector_tuning));
     }
@@ -114,7 +116,7 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
             vectors_config: Some(proto::VectorsConfig {
                 config: Some(vectors),
             }),
-            sparse_vectors_config: None,
+            sparse_vectors_config: describe_sparse_vectors(config, tuning.sparse_vectors),
             shard_number: config.shard_count,
             sharding_method: tuning.sharding_method,
             replication_factor: Some(config.replication_factor),
@@ -133,6 +135,21 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
         metadata: convert_metadata(&decode_metadata(tuning.metadata))?,
         rescoring_strategy: tuning.rescoring_strategy,
     })
+}
+
+fn describe_sparse_vectors(
+    config: &CollectionConfig,
+    tuning: Option<proto::SparseVectorConfig>,
+) -> Option<proto::SparseVectorConfig> {
+    let mut tunings = tuning.unwrap_or_default().map;
+    let map = HashMap::from_iter(config.vectors.iter().filter_map(|(name, params)| {
+        let mut description = tunings.remove(name).unwrap_or_default();
+        if params.sparse?.has_idf {
+            description.set_modifier(proto::Modifier::Idf);
+        }
+        Some((name.clone(), description))
+    }));
+    (!map.is_empty()).then_some(proto::SparseVectorConfig { map })
 }
 
 fn describe_vector(params: &VectorParams, tuning: VectorTuning) -> proto::VectorParams {

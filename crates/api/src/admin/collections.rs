@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use liveshard_model::{
-    CreateCollection, Distance, Error, Result, Service, UpdateCollection, VectorParams,
-    VectorSchema,
+    CreateCollection, Distance, Error, Result, Service, SparseParams, UpdateCollection,
+    VectorParams, VectorSchema,
 };
 use qdrant_client::qdrant::{
     self as proto, quantization_config, quantization_config_diff, vectors_config,
@@ -14,14 +14,14 @@ use qdrant_client::qdrant::{
 use super::tuning::{
     CollectionTuning, Metadata, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
 };
-use crate::errors::{MULTI_VECTORS, SHARD_KEYS, SPARSE_VECTORS, reject_feature};
+use crate::errors::{MULTI_VECTORS, SHARD_KEYS, reject_feature};
 
 /// `metadata` replaces `request.metadata`, here and in [`update_collection`].
 pub fn convert_creation(
     request: proto::CreateCollection,
     metadata: Metadata,
 ) -> Result<CreateCollection> {
-    reject_unsupported_config(request.sparse_vectors_config, request.strict_mode_config)?;
+    reject_strict_mode(request.strict_mode_config)?;
     let is_custom_sharding = request
         .sharding_method
         .is_some_and(|method| method != proto::ShardingMethod::Auto as i32);
@@ -42,7 +42,17 @@ pub fn convert_creation(
         vectors.insert(vector_name.clone(), params);
         vector_tunings.insert(vector_name, tuning);
     }
+    let sparse_vectors = (request.sparse_vectors_config).filter(|config| !config.map.is_empty());
+    for (vector_name, config) in sparse_vectors.iter().flat_map(|config| &config.map) {
+        let params = VectorParams::from_sparse(convert_sparse_config(config)?);
+        if vectors.insert(vector_name.clone(), params).is_some() {
+            return Err(Error::InvalidInput(format!(
+                "the names in `vectors` and `sparse_vectors` must be unique, got {vector_name:?} twice"
+            )));
+        }
+    }
     let tuning = encode_tuning(&CollectionTuning {
+        sparse_vectors,
         has_vector_map: Some(has_vector_map),
         vectors: vector_tunings,
         params: Some(proto::CollectionParamsDiff {
@@ -94,7 +104,7 @@ pub async fn update_collection(
     request: proto::UpdateCollection,
     metadata: Metadata,
 ) -> Result<()> {
-    reject_unsupported_config(request.sparse_vectors_config, request.strict_mode_config)?;
+    reject_strict_mode(request.strict_mode_config)?;
     let name = request.collection_name;
     let vector_diffs = match request.vectors_config.and_then(|vectors| vectors.config) {
         Some(vectors_config_diff::Config::Params(diff)) => [(String::new(), diff)].into(),
@@ -102,10 +112,24 @@ pub async fn update_collection(
         None => HashMap::new(),
     };
     // The service cannot check these names, because the tuning patch is opaque to it.
-    if !vector_diffs.is_empty() {
+    let sparse_vectors = (request.sparse_vectors_config).filter(|config| !config.map.is_empty());
+    if !vector_diffs.is_empty() || sparse_vectors.is_some() {
         let config = service.get_collection_config(&name).await?;
         for vector_name in vector_diffs.keys() {
-            config.get_vector_params(vector_name)?;
+            if config.get_vector_params(vector_name)?.sparse.is_some() {
+                return Err(Error::InvalidInput(format!(
+                    "`vectors` must name dense vectors, got the sparse vector {vector_name:?}"
+                )));
+            }
+        }
+        for (vector_name, diff) in sparse_vectors.iter().flat_map(|diffs| &diffs.map) {
+            let params = config.get_vector_params(vector_name)?.sparse.ok_or_else(|| {
+                Error::InvalidInput(format!(
+                    "`sparse_vectors` must name sparse vectors, got the dense vector {vector_name:?}"
+                ))
+            })?;
+            let is_changed = convert_sparse_config(diff)? != params && diff.modifier.is_some();
+            reject_feature(is_changed, "changing the `modifier` of a sparse vector")?;
         }
     }
 
@@ -118,6 +142,7 @@ pub async fn update_collection(
             .into_iter()
             .map(|(vector_name, diff)| (vector_name, convert_vector_diff(diff)))
             .collect(),
+        sparse_vectors,
         params,
         hnsw_config: request.hnsw_config,
         optimizer_config: request.optimizers_config,
@@ -147,28 +172,38 @@ pub async fn has_collection(service: &dyn Service, name: &str) -> Result<bool> {
     }
 }
 
-fn reject_unsupported_config(
-    sparse_vectors: Option<proto::SparseVectorConfig>,
-    strict_mode: Option<proto::StrictModeConfig>,
-) -> Result<()> {
-    reject_feature(
-        sparse_vectors.is_some_and(|config| !config.map.is_empty()),
-        SPARSE_VECTORS,
-    )?;
+fn reject_strict_mode(strict_mode: Option<proto::StrictModeConfig>) -> Result<()> {
     reject_feature(
         strict_mode.is_some_and(|config| config.enabled()),
         "strict mode",
     )
 }
 
-fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, VectorTuning)> {
-    reject_feature(config.multivector_config.is_some(), MULTI_VECTORS)?;
-    // Float16 vectors are stored without rounding, as float32.
+/// Float16 vectors are stored without rounding, as float32.
+fn validate_datatype(datatype: Option<i32>) -> Result<()> {
     let is_float = matches!(
-        config.datatype.unwrap_or_default().try_into(),
+        datatype.unwrap_or_default().try_into(),
         Ok(proto::Datatype::Default | proto::Datatype::Float32 | proto::Datatype::Float16)
     );
-    reject_feature(!is_float, "a `datatype` other than float32 and float16")?;
+    reject_feature(!is_float, "a `datatype` other than float32 and float16")
+}
+
+fn convert_sparse_config(config: &proto::SparseVectorParams) -> Result<SparseParams> {
+    validate_datatype(config.index.and_then(|index| index.datatype))?;
+    let modifier = config.modifier.unwrap_or_default();
+    let modifier = proto::Modifier::try_from(modifier).map_err(|_| {
+        Error::InvalidInput(format!(
+            "invalid `modifier` {modifier}: expected None or Idf"
+        ))
+    })?;
+    Ok(SparseParams {
+        has_idf: modifier == proto::Modifier::Idf,
+    })
+}
+
+fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, VectorTuning)> {
+    reject_feature(config.multivector_config.is_some(), MULTI_VECTORS)?;
+    validate_datatype(config.datatype)?;
     let distance = match config.distance() {
         proto::Distance::Cosine => Distance::Cosine,
         proto::Distance::Euclid => Distance::Euclid,

@@ -17,6 +17,7 @@ pub const DATATYPE: &[&str] = &[
 ];
 pub const RESCORING_STRATEGY: &[&str] = &["auto", "by_segment", "by_shard"];
 const DISTANCE: &[&str] = &["", "Cosine", "Euclid", "Dot", "Manhattan"];
+const MODIFIER: &[&str] = &["none", "idf"];
 const INDEXING_ALGORITHM: &[&str] = &["", "auto", "hnsw"];
 const INDEXING_EFFORT: &[&str] = &["", "low", "medium", "high", "xhigh"];
 const SCALAR_TYPE: &[&str] = &["", "int8"];
@@ -56,7 +57,7 @@ map_messages! {
     proto::CollectionParams {
         vectors_config as "vectors", shard_number, sharding_method in SHARDING_METHOD,
         replication_factor, write_consistency_factor, read_fan_out_factor, read_fan_out_delay_ms,
-        on_disk_payload, payload, id_tracker,
+        on_disk_payload, payload, id_tracker, sparse_vectors_config as "sparse_vectors",
     }
     proto::CollectionParamsDiff {
         replication_factor, write_consistency_factor, read_fan_out_factor, read_fan_out_delay_ms,
@@ -69,6 +70,8 @@ map_messages! {
     proto::VectorParamsDiff {
         hnsw_config, quantization_config | "quantization", on_disk, memory in MEMORY,
     }
+    proto::SparseVectorParams { index, modifier in MODIFIER }
+    proto::SparseIndexConfig { full_scan_threshold, on_disk, datatype in DATATYPE, memory in MEMORY }
     proto::HnswConfigDiff {
         m, ef_construct, full_scan_threshold | "full_scan_threshold_kb", max_indexing_threads,
         on_disk, payload_m, inline_storage, memory in MEMORY,
@@ -96,7 +99,6 @@ map_messages! {
     // These are read only as far as is necessary to reject them.
     proto::StrictModeConfig { enabled }
     proto::MultiVectorConfig {}
-    proto::SparseVectorParams {}
 
     proto::ChangeAliases { actions }
     proto::CreateAlias { collection_name, alias_name }

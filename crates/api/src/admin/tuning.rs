@@ -26,6 +26,7 @@ pub struct CollectionTuning {
     /// Whether `vectors` was given as a map. Frameworks branch on the form that is returned.
     pub has_vector_map: Option<bool>,
     pub vectors: HashMap<String, VectorTuning>,
+    pub sparse_vectors: Option<proto::SparseVectorConfig>,
     /// Never holds `replication_factor`, which is part of the model.
     pub params: Option<proto::CollectionParamsDiff>,
     pub sharding_method: Option<i32>,
@@ -51,7 +52,7 @@ map_messages! {
     CollectionTuning {
         has_vector_map, vectors, params, sharding_method in SHARDING_METHOD, hnsw_config,
         optimizer_config, wal_config, quantization, rescoring_strategy in RESCORING_STRATEGY,
-        metadata,
+        metadata, sparse_vectors,
     }
     VectorTuning { hnsw_config, quantization, on_disk, memory in MEMORY, datatype in DATATYPE }
 }

@@ -1,10 +1,15 @@
 //! The `Search*`, `Recommend*` and `Discover*` methods, as their `Query*` equivalents.
 
 use liveshard_model::{Result, Service};
-use qdrant_client::qdrant::{self as proto, target_vector::Target, vector_example::Example};
+use qdrant_client::qdrant::{
+    self as proto, target_vector::Target, vector_example::Example, vector_input,
+};
 
-use super::{queries, values::decode_vector};
-use crate::errors::{SPARSE_VECTORS, reject_feature, require_field};
+use super::{
+    queries,
+    values::{decode_vector, encode_sparse_vector},
+};
+use crate::errors::require_field;
 
 /// Builds a `$message` from the listed fields and those that all legacy requests share.
 macro_rules! convert_request {
@@ -61,11 +66,13 @@ define_handlers! {
 }
 
 fn convert_search(request: proto::SearchPoints) -> Result<proto::QueryPoints> {
-    reject_feature(request.sparse_indices.is_some(), SPARSE_VECTORS)?;
     Ok(convert_request!(
         request,
         QueryPoints {
-            query: Some(request.vector.into()),
+            query: Some(convert_search_vector(
+                request.vector,
+                request.sparse_indices
+            )),
             using: request.vector_name,
             score_threshold: request.score_threshold,
             offset: request.offset
@@ -82,11 +89,13 @@ fn convert_search_batch(request: proto::SearchBatchPoints) -> Result<proto::Quer
 }
 
 fn convert_search_groups(request: proto::SearchPointGroups) -> Result<proto::QueryPointGroups> {
-    reject_feature(request.sparse_indices.is_some(), SPARSE_VECTORS)?;
     Ok(convert_request!(
         request,
         QueryPointGroups {
-            query: Some(request.vector.into()),
+            query: Some(convert_search_vector(
+                request.vector,
+                request.sparse_indices
+            )),
             using: request.vector_name,
             score_threshold: request.score_threshold,
             group_by: request.group_by,
@@ -203,6 +212,27 @@ fn convert_examples(
 fn convert_example(example: Example) -> Result<proto::VectorInput> {
     Ok(match example {
         Example::Id(id) => id.into(),
-        Example::Vector(vector) => decode_vector(vector)?.to_vec().into(),
+        Example::Vector(vector) => {
+            let vector = decode_vector(vector)?;
+            match vector.as_sparse() {
+                None => vector.to_vec().into(),
+                Some(sparse) => wrap_sparse_vector(encode_sparse_vector(sparse)),
+            }
+        }
     })
+}
+
+fn convert_search_vector(values: Vec<f32>, indexes: Option<proto::SparseIndices>) -> proto::Query {
+    match indexes.map(|indexes| indexes.data) {
+        None => values.into(),
+        Some(indices) => {
+            proto::Query::new_nearest(wrap_sparse_vector(proto::SparseVector { indices, values }))
+        }
+    }
+}
+
+fn wrap_sparse_vector(vector: proto::SparseVector) -> proto::VectorInput {
+    proto::VectorInput {
+        variant: Some(vector_input::Variant::Sparse(vector)),
+    }
 }

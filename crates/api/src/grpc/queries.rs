@@ -107,7 +107,7 @@ pub async fn query_batch(
     })
 }
 
-fn decode_query(request: proto::QueryPoints) -> Result<Query> {
+fn decode_query(mut request: proto::QueryPoints) -> Result<Query> {
     reject_feature(request.shard_key_selector.is_some(), SHARD_KEYS)?;
     let score_selector = request
         .with_prefetch_scores
@@ -118,12 +118,14 @@ fn decode_query(request: proto::QueryPoints) -> Result<Query> {
     )?;
     let prefetches = request.prefetch.into_iter().map(decode_prefetch);
     let lookup_from = request.lookup_from.map(decode_input_lookup).transpose()?;
+    let idf_corpus = (request.params.as_mut()).and_then(|params| params.idf.take()?.corpus);
     let request = QueryRequest {
         target: request
             .query
             .map_or(Ok(QueryTarget::IdOrder), decode_target)?,
         prefetches: Vec::new(),
-        idf_corpus: None,
+        idf_corpus: (idf_corpus.map(|corpus| decode_optional_filter(Some(corpus)).map(Box::new)))
+            .transpose()?,
         vector_name: request.using.unwrap_or_default(),
         filter: decode_optional_filter(request.filter)?,
         limit: request.limit.map_or(DEFAULT_LIMIT, |limit| limit as usize),

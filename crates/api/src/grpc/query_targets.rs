@@ -1,7 +1,8 @@
 //! The protobuf forms of the `query` and `order_by` fields.
 
 use liveshard_model::{
-    Error, ExampleScoring, OrderBy, OrderValue, QueryTarget, Result, VectorInput, parse_datetime,
+    Error, ExampleScoring, OrderBy, OrderValue, QueryTarget, Result, Vector, VectorInput,
+    parse_datetime,
 };
 use qdrant_client::qdrant::{self as proto, query::Variant, start_from, vector_input};
 
@@ -11,7 +12,7 @@ use super::{
     values::{decode_enum, decode_id},
 };
 use crate::{
-    errors::{INFERENCE, MULTI_VECTORS, SPARSE_VECTORS, build_unsupported_error, require_field},
+    errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error, require_field},
     rankings::{
         build_discovery, build_mmr, build_rank_fusion, build_recommendation, build_score_fusion,
     },
@@ -104,7 +105,9 @@ fn decode_input(input: proto::VectorInput) -> Result<VectorInput> {
     match require_field(input.variant, "VectorInput.variant")? {
         vector_input::Variant::Dense(dense) => Ok(VectorInput::Vector(dense.data.into())),
         vector_input::Variant::Id(id) => decode_id(id).map(VectorInput::Point),
-        vector_input::Variant::Sparse(_) => Err(build_unsupported_error(SPARSE_VECTORS)),
+        vector_input::Variant::Sparse(sparse) => {
+            Vector::from_sparse(&sparse.indices, &sparse.values).map(VectorInput::Vector)
+        }
         vector_input::Variant::MultiDense(_) => Err(build_unsupported_error(MULTI_VECTORS)),
         _ => Err(build_unsupported_error(INFERENCE)),
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use liveshard_model::{
     Error, JsonObject, NamedVectors, OrderValue, Payload, Point, PointId, Record, Result,
-    ScoredRecord, Vector, estimate_json_tree_bytes,
+    ScoredRecord, SparseVector, Vector, estimate_json_tree_bytes,
 };
 use liveshard_runtime::request_scope::reserve_memory;
 use qdrant_client::qdrant::{
@@ -14,10 +14,7 @@ use qdrant_client::qdrant::{
 use serde_json::{Number, Value};
 
 use crate::{
-    errors::{
-        INFERENCE, MULTI_VECTORS, SPARSE_VECTORS, build_unsupported_error, reject_feature,
-        require_field,
-    },
+    errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error, reject_feature, require_field},
     requests::{encode_payload, get_bare_vector, parse_uuid},
 };
 
@@ -59,12 +56,16 @@ pub fn decode_point(point: proto::PointStruct) -> Result<Point> {
 
 #[expect(deprecated, reason = "older clients send `data` instead of `dense`")]
 pub fn decode_vector(vector: proto::Vector) -> Result<Vector> {
-    reject_feature(vector.indices.is_some(), SPARSE_VECTORS)?;
     reject_feature(vector.vectors_count.is_some(), MULTI_VECTORS)?;
     match vector.vector {
-        None => Ok(vector.data.into()),
+        None => match vector.indices {
+            None => Ok(vector.data.into()),
+            Some(indexes) => Vector::from_sparse(&indexes.data, &vector.data),
+        },
         Some(vector::Vector::Dense(dense)) => Ok(dense.data.into()),
-        Some(vector::Vector::Sparse(_)) => Err(build_unsupported_error(SPARSE_VECTORS)),
+        Some(vector::Vector::Sparse(sparse)) => {
+            Vector::from_sparse(&sparse.indices, &sparse.values)
+        }
         Some(vector::Vector::MultiDense(_)) => Err(build_unsupported_error(MULTI_VECTORS)),
         Some(_) => Err(build_unsupported_error(INFERENCE)),
     }
@@ -114,12 +115,22 @@ pub fn encode_id(id: PointId) -> proto::PointId {
     }
 }
 
+pub fn encode_sparse_vector(vector: SparseVector) -> proto::SparseVector {
+    proto::SparseVector {
+        indices: vector.indexes.to_vec(),
+        values: vector.values.to_vec(),
+    }
+}
+
 fn encode_vector(vector: &Vector) -> proto::VectorOutput {
-    let dense = proto::DenseVector {
-        data: vector.to_vec(),
+    let output = match vector.as_sparse() {
+        None => vector_output::Vector::Dense(proto::DenseVector {
+            data: vector.to_vec(),
+        }),
+        Some(sparse) => vector_output::Vector::Sparse(encode_sparse_vector(sparse)),
     };
     proto::VectorOutput {
-        vector: Some(vector_output::Vector::Dense(dense)),
+        vector: Some(output),
         ..Default::default()
     }
 }

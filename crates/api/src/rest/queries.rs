@@ -140,6 +140,28 @@ impl<'de> Deserialize<'de> for Wire<GroupLookup> {
 struct SearchParams {
     exact: Option<bool>,
     hnsw_ef: Option<u64>,
+    idf: Option<IdfScope>,
+}
+
+/// The corpus, or `None` for `"global"`.
+struct IdfScope(Option<Filter>);
+
+impl<'de> Deserialize<'de> for IdfScope {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct CorpusBody {
+            corpus: Wire<Filter>,
+        }
+
+        UntaggedEnumVisitor::new()
+            .string(|name| match name {
+                "global" => Ok(None),
+                _ => Err(Error::unknown_variant(name, &["global"])),
+            })
+            .map(|object| Ok(Some(object.deserialize::<CorpusBody>()?.corpus.0)))
+            .deserialize(deserializer)
+            .map(Self)
+    }
 }
 
 #[derive(Serialize)]
@@ -167,7 +189,7 @@ pub fn decode_query(body: QueryBody) -> Result<Query> {
         offset: body.offset.unwrap_or(0),
         score_threshold: body.score_threshold,
         effort: select_search_effort(params.exact, params.hnsw_ef),
-        idf_corpus: None,
+        idf_corpus: params.idf.and_then(|scope| scope.0).map(Box::new),
         projection: Projection {
             payload: unwrap_optional(body.with_payload),
             vectors: unwrap_optional(body.with_vector),

@@ -15,7 +15,7 @@ use serde_untagged::UntaggedEnumVisitor;
 
 use super::{
     values::{Wire, deserialize_by_shape, unwrap_list, unwrap_optional},
-    vectors::{read_vector, reject_vector_object_key},
+    vectors::{VectorFields, read_vector},
 };
 use crate::{
     errors::build_unsupported_error,
@@ -115,13 +115,16 @@ deserialize_by_shape! {
 
 fn read_query_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<QueryTarget, A::Error> {
     let (mut targets, mut mmr, mut defaults) = (Vec::new(), None, None);
+    let mut vector_fields = VectorFields::default();
     while let Some(key) = object.next_key::<String>()? {
         match &*key {
+            key if vector_fields.read_field(key, &mut object)? => {}
             "mmr" => mmr = object.next_value::<Option<MmrBody>>()?,
             "defaults" => defaults = object.next_value::<Option<JsonObject>>()?,
             key => targets.extend(read_target(key, &mut object)?),
         }
     }
+    targets.extend(vector_fields.into_vector()?.map(QueryTarget::from_vector));
     match (targets.pop().filter(|_| targets.is_empty()), mmr) {
         (Some(QueryTarget::Nearest(input)), Some(mmr)) => {
             Ok(build_mmr(input, mmr.diversity, mmr.candidates_limit))
@@ -173,7 +176,7 @@ fn read_target<'de, A: MapAccess<'de>>(
             let error = build_unsupported_error(format_args!("`{key}` queries"));
             Err(Error::custom(error))
         }
-        _ => reject_vector_object_key(key).map(|()| None),
+        _ => Ok(None),
     }
 }
 

@@ -1,7 +1,7 @@
 //! The JSON form of points in responses. Payloads are copied as stored text.
 
 use liveshard_model::{
-    MatchValue, NamedVectors, OrderValue, Payload, PointId, Record, ScoredRecord,
+    MatchValue, NamedVectors, OrderValue, Payload, PointId, Record, ScoredRecord, Vector,
 };
 use liveshard_runtime::request_scope::reserve_memory;
 use serde::{Serialize, Serializer, ser::Error};
@@ -109,7 +109,28 @@ impl Serialize for Wire<NamedVectors> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match get_bare_vector(&self.0) {
             Some(vector) => vector[..].serialize(serializer),
-            None => serializer.collect_map(self.0.iter().map(|(name, vector)| (name, &vector[..]))),
+            None => {
+                serializer.collect_map(self.0.iter().map(|(name, vector)| (name, Wire(vector))))
+            }
+        }
+    }
+}
+
+impl Serialize for Wire<&Vector> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct SparseBody<'a> {
+            indices: &'a [u32],
+            values: &'a [f32],
+        }
+
+        match self.0.as_sparse() {
+            None => self.0[..].serialize(serializer),
+            Some(vector) => SparseBody {
+                indices: vector.indexes,
+                values: vector.values,
+            }
+            .serialize(serializer),
         }
     }
 }

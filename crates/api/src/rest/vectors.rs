@@ -12,7 +12,7 @@ use serde::{
 };
 
 use super::values::{Wire, deserialize_by_shape};
-use crate::errors::{INFERENCE, MULTI_VECTORS, SPARSE_VECTORS, build_unsupported_error};
+use crate::errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error};
 
 const INITIAL_COMPONENT_CAPACITY: usize = 1024;
 
@@ -59,26 +59,58 @@ pub fn read_vector<'de, A: SeqAccess<'de>>(mut array: A) -> Result<Vector, A::Er
     Ok(components.into())
 }
 
-/// Fails if `key` belongs to one of the objects that Qdrant accepts instead of a dense vector.
-pub fn reject_vector_object_key<E: Error>(key: &str) -> Result<(), E> {
-    match key {
-        "indices" | "values" => Err(E::custom(build_unsupported_error(SPARSE_VECTORS))),
-        "model" => Err(E::custom(build_unsupported_error(INFERENCE))),
-        _ => Ok(()),
+/// The fields of the objects that Qdrant accepts instead of a dense vector.
+#[derive(Default)]
+pub struct VectorFields {
+    indexes: Option<Vec<u32>>,
+    values: Option<Vec<f32>>,
+}
+
+impl VectorFields {
+    /// Reads the value of `key` and returns true, if it is such a field.
+    pub fn read_field<'de, A: MapAccess<'de>>(
+        &mut self,
+        key: &str,
+        object: &mut A,
+    ) -> Result<bool, A::Error> {
+        match key {
+            "indices" => self.indexes = object.next_value()?,
+            "values" => self.values = object.next_value()?,
+            "model" => return Err(Error::custom(build_unsupported_error(INFERENCE))),
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Returns `None` if no field was read.
+    pub fn into_vector<E: Error>(self) -> Result<Option<Vector>, E> {
+        match (self.indexes, self.values) {
+            (None, None) => Ok(None),
+            (None, _) => Err(E::missing_field("indices")),
+            (_, None) => Err(E::missing_field("values")),
+            (Some(indexes), Some(values)) => Vector::from_sparse(&indexes, &values)
+                .map(Some)
+                .map_err(E::custom),
+        }
     }
 }
 
-fn reject_vector_object<'de, A: MapAccess<'de>, T>(mut object: A) -> Result<T, A::Error> {
-    while let Some((key, IgnoredAny)) = object.next_entry::<String, _>()? {
-        reject_vector_object_key(&key)?;
+fn read_vector_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<Vector, A::Error> {
+    let mut fields = VectorFields::default();
+    while let Some(key) = object.next_key::<String>()? {
+        if !fields.read_field(&key, &mut object)? {
+            object.next_value::<IgnoredAny>()?;
+        }
     }
-    Err(Error::custom("expected an array of numbers, got an object"))
+    fields.into_vector()?.ok_or_else(|| {
+        Error::custom("expected an array of numbers, got an object without `indices` and `values`")
+    })
 }
 
 deserialize_by_shape! {
-    Wire<Vector>, "an array of numbers (liveshard does not support server-side inference)",
+    Wire<Vector>, "an array of numbers or a sparse vector (liveshard does not support server-side inference)",
     array(array) => read_vector(array).map(Wire),
-    object(object) => reject_vector_object(object),
+    object(object) => read_vector_object(object).map(Wire),
 }
 
 deserialize_by_shape! {
@@ -123,6 +155,6 @@ deserialize_by_shape! {
 deserialize_by_shape! {
     Wire<VectorInput>, "a vector or a point id",
     array(array) => Ok(Wire(VectorInput::Vector(read_vector(array)?))),
-    object(object) => reject_vector_object(object),
+    object(object) => Ok(Wire(VectorInput::Vector(read_vector_object(object)?))),
     id(id) => Wire(VectorInput::Point(id)),
 }

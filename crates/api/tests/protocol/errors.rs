@@ -72,7 +72,7 @@ async fn unavailable_collection_is_not_reported_as_absent() {
 async fn rest_names_unsupported_features() {
     let harness = Harness::new().await;
     let cases = r#"
-        PUT C | {"sparse_vectors":{"s":{}}} | sparse vectors
+        PUT C | {"sparse_vectors":{"s":{"index":{"datatype":"uint8"}}}} | a `datatype`
         PUT C | {"sharding_method":"custom"} | shard keys
         PUT C | {"vectors":{"size":1,"distance":"Dot","datatype":"uint8"}} | a `datatype`
         PUT C | {"vectors":{"size":1,"distance":"Dot","multivector_config":{}}} | multi-vectors
@@ -80,13 +80,11 @@ async fn rest_names_unsupported_features() {
         PUT C/index | {"field_name":"a","field_schema":{"type":"text","stemmer":{}}} | `stemmer`
         PUT C/index | {"field_name":"a","field_schema":{"type":"bool","nested":"b"}} | `nested`
         PUT C/points | {"points":[{"id":1,"vector":[[1]]}]} | multi-vectors
-        PUT C/points | {"points":[{"id":1,"vector":{"s":{"indices":[1]}}}]} | sparse vectors
         PUT C/points | {"points":[{"id":1,"vector":{"text":"a","model":"m"}}]} | server-side
         POST C/points/delete | {"filter":{},"shard_key":"a"} | shard keys
         PUT C/points/payload | {"points":[1],"payload":{},"key":"a"} | `key`
         POST C/points/query | {"with_prefetch_scores":true} | `with_prefetch_scores`
         POST C/points/query | {"prefetch":{"query":{"text":"a"}}} | `text`
-        POST C/points/query | {"query":{"indices":[1],"values":[1]}} | sparse vectors
         POST C/points/query/batch | {"searches":[],"on_error":"fail_query"} | an `on_error`
         POST C/cluster | {"start_resharding":{}} | resharding
         POST C/cluster | {"finish_migrating_points":{}} | resharding
@@ -110,7 +108,6 @@ async fn grpc_names_unsupported_features() {
     let mut harness = Harness::new().await;
     let build_query = || proto::QueryPointsBuilder::new("c");
     for (query, feature) in [
-        (build_query().query(vec![(1, 1.0)]), "sparse vectors"),
         (build_query().query(vec![vec![1.0]]), "multi-vectors"),
         (
             build_query().shard_key_selector(proto::ShardKeySelector::default()),

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc}
 
 use bytes::Bytes;
 use liveshard_model::{
-    ContentHash, Distance, Error, Payload, Result, VectorName, compute_norm, limits,
+    ContentHash, Distance, Error, Payload, Result, SparseVector, VectorName, VectorParams,
+    compute_norm, limits,
 };
 use liveshard_runtime::BulkClass;
 
@@ -150,12 +151,12 @@ async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> R
     )
     .await?;
     for column in &view.columns {
-        let distance = column.get_params().distance;
+        let params = column.get_params();
         validate_records(
             replica,
             &column.log,
             |_| 0,
-            move |record| validate_vector(&record, distance),
+            move |record| validate_vector(&record, params),
         )
         .await?;
     }
@@ -216,14 +217,22 @@ fn validate_payload(record: Bytes) -> io::Result<()> {
 }
 
 /// The loader has checked the length of `record`.
-fn validate_vector(record: &[u8], distance: Distance) -> io::Result<()> {
-    let max_norm = match distance {
+fn validate_vector(record: &[u8], params: VectorParams) -> io::Result<()> {
+    let max_norm = match params.distance {
         Distance::Cosine => MAX_COSINE_NORM,
         _ => limits::MAX_VECTOR_NORM,
     };
-    let components = record.as_chunks().0.iter().copied().map(f32::from_ne_bytes);
+    let words = Vec::from_iter(record.as_chunks().0.iter().copied().map(f32::from_ne_bytes));
+    let components = match params.sparse {
+        None => Some(&words[..]),
+        Some(_) => SparseVector::parse_words(&words).map(|vector| vector.values),
+    };
     check_invariant(
-        compute_norm(&Vec::from_iter(components)) <= max_norm,
+        components.is_some(),
+        "sparse vectors with ascending indexes",
+    )?;
+    check_invariant(
+        components.map(compute_norm) <= Some(max_norm),
         "finite vectors within the norm limit of their distance",
     )
 }

@@ -96,6 +96,7 @@ fn estimate_file_memory(checkpoint: &Checkpoint) -> u64 {
     let tables = manifest.row_tables.iter().flat_map(|(key, files)| {
         let factor = match key {
             TableKey::Postings { .. } => 1,
+            TableKey::SparsePostings { .. } => 4,
             TableKey::Points | TableKey::Field(_) => DECODED_SIZE_FACTOR,
         };
         files.iter().map(move |(hash, _)| (get_size(hash), factor))
@@ -121,7 +122,7 @@ async fn find_last_row(checkpoint: &Checkpoint) -> Result<Row> {
                 decode_field_file(&content, FieldType::Keyword)?
                     .try_fold(None, |last_row, entry| Ok(last_row.max(Some(entry?.0))))
             },
-            TableKey::Postings { .. } => continue,
+            TableKey::Postings { .. } | TableKey::SparsePostings { .. } => continue,
         };
         for (hash, _) in files {
             if let Some(file) = checkpoint.files.get(hash) {

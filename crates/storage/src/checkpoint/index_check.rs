@@ -9,11 +9,15 @@ use liveshard_index::PostingSegment;
 use liveshard_model::{JsonPath, Payload, Result};
 use liveshard_payload_index::encode_value_text;
 use liveshard_rows::Row;
+use liveshard_sparse_index::Part;
 
 use super::{Manifest, row_table::TableKey};
 use crate::{
-    PostingGroup, VectorColumn, View, field_updates::find_field_text, maintenance::encode_rows,
-    records::ReadPriority, replica::Replica,
+    PostingGroup, VectorColumn, View,
+    field_updates::find_field_text,
+    maintenance::{build_segment, encode_rows},
+    records::ReadPriority,
+    replica::Replica,
 };
 
 /// Returns the manifest of `replica` with only the indexes that its points reproduce. The records
@@ -32,6 +36,9 @@ pub(super) async fn remove_inconsistent_indexes(replica: &Replica) -> Result<Man
     let paths = list_inconsistent_fields(replica, &view).await?;
     keys.extend(paths.into_iter().map(TableKey::Field));
     for (column_index, column) in view.columns.iter().enumerate() {
+        if !has_consistent_sparse_index(replica, column).await? {
+            keys.insert(TableKey::SparsePostings { column_index });
+        }
         for group in column.get_posting_groups() {
             if !has_consistent_postings(replica, column, group).await? {
                 keys.insert(TableKey::Postings {
@@ -111,6 +118,20 @@ async fn has_consistent_postings(
                 == segment.get_postings().as_bytes()
         };
         if !replica.run_in_background(compare_postings).await {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+async fn has_consistent_sparse_index(replica: &Replica, column: &VectorColumn) -> Result<bool> {
+    for part in column.get_sparse_index().get_parts() {
+        let _permit = replica.context.indexing_permits.acquire().await;
+        let expected = build_segment(replica, column, part.iterate_live_rows().collect()).await?;
+        let parts = [part.clone()];
+        if !(replica.run_in_background(move || Part::merge_parts(&parts, |_| true) == expected))
+            .await
+        {
             return Ok(false);
         }
     }

@@ -9,6 +9,7 @@ use liveshard_model::{ContentHash, Error, FieldType, JsonPath, Result};
 use liveshard_payload_index::FieldIndex;
 use liveshard_rows::Row;
 use liveshard_runtime::{BulkClass, Pool, Runtime};
+use liveshard_sparse_index::Part;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
@@ -16,7 +17,10 @@ use super::{
     Checkpoint, DECODED_SIZE_FACTOR, MANIFEST_FILE_NAME, Manifest,
     field_file::decode_field_file,
     manifest::{ExtentContent, LogEntry},
-    row_table::{POINT_FORMAT, PointFile, RowFile, RowTables, TableKey, compute_row_weight},
+    row_table::{
+        POINT_FORMAT, PointFile, RowFile, RowTables, TableKey, compute_row_weight,
+        compute_sparse_weight,
+    },
     validation::{check_invariant, validate_log, validate_view},
 };
 use crate::{
@@ -35,6 +39,9 @@ const FIELD_BATCH_WEIGHT: u64 = 1 << 18;
 
 /// A table's key, its files, and the in-memory value loaded from them.
 type LoadedTable<T> = (TableKey, Vec<RowFile>, T);
+
+/// Adds the rows of one file to a value, except the obsolete ones, and returns them.
+type FileLoader<T, E> = fn(&mut T, Bytes, &RoaringBitmap) -> Result<RoaringBitmap, E>;
 
 /// How to treat a posting file or a field file that cannot be loaded.
 #[derive(Clone, Copy)]
@@ -85,9 +92,28 @@ pub(super) async fn load_checkpoint(
     let posting_keys = manifest.row_tables.keys().filter(|key| {
         matches!(key, TableKey::Postings { codebook_hash, .. } if checkpoint.codebooks.contains_key(codebook_hash))
     });
-    let posting_tables = try_join_all(
-        posting_keys.map(|key| load_posting_table(&context, &checkpoint, key, policy)),
-    );
+    let posting_tables = try_join_all(posting_keys.map(|key| {
+        load_posting_table(
+            &context,
+            &checkpoint,
+            key,
+            policy,
+            runtime.clone(),
+            load_posting_file,
+        )
+    }));
+    let sparse_keys =
+        (manifest.row_tables.keys()).filter(|key| matches!(key, TableKey::SparsePostings { .. }));
+    let sparse_tables = try_join_all(sparse_keys.map(|key| {
+        load_posting_table(
+            &context,
+            &checkpoint,
+            key,
+            policy,
+            context.term_budget.clone(),
+            load_sparse_file,
+        )
+    }));
     let field_tables = try_join_all(manifest.indexed_fields.iter().map(|(path, field_type)| {
         load_field_table(&context, &checkpoint, path, *field_type, policy)
     }));
@@ -104,8 +130,13 @@ pub(super) async fn load_checkpoint(
         create_empty_view(manifest),
         load_point_file,
     );
-    let (point_table, field_tables, posting_tables, record_files) =
-        futures::try_join!(point_table, field_tables, posting_tables, record_files)?;
+    let (point_table, field_tables, posting_tables, sparse_tables, record_files) = futures::try_join!(
+        point_table,
+        field_tables,
+        posting_tables,
+        sparse_tables,
+        record_files
+    )?;
 
     let now = Instant::now();
     let assemble_replica = move || {
@@ -164,6 +195,14 @@ pub(super) async fn load_checkpoint(
             })
             .collect::<io::Result<_>>()?;
         validate_view(&view)?;
+        for (key, mut files, parts) in sparse_tables {
+            if let TableKey::SparsePostings { column_index } = key {
+                for (file, part) in files.iter_mut().zip(parts) {
+                    attach_sparse_file(view.get_column_mut(column_index), file, part)?;
+                }
+            }
+            checkpoint.row_tables.insert(key, files);
+        }
         Ok(Replica::new(
             directory,
             State::new(context, view, layouts, now),
@@ -259,13 +298,12 @@ fn create_empty_view(manifest: &Manifest) -> View {
     }
 }
 
-/// `load_file` adds the rows of one file to `value`, except the obsolete ones, and returns them.
 async fn load_table<T: Send + 'static, E: ToString + 'static>(
     context: &StorageContext,
     checkpoint: &Checkpoint,
     key: TableKey,
     mut value: T,
-    load_file: fn(&mut T, Bytes, &RoaringBitmap) -> Result<RoaringBitmap, E>,
+    load_file: FileLoader<T, E>,
 ) -> Result<LoadedTable<T>> {
     let mut row_files = Vec::new();
     for entry in checkpoint
@@ -287,7 +325,7 @@ async fn load_row_file<T: Send + 'static, E: ToString + 'static>(
     checkpoint: &Checkpoint,
     (hash, obsolete_rows): (ContentHash, RoaringBitmap),
     mut value: T,
-    load_file: fn(&mut T, Bytes, &RoaringBitmap) -> Result<RoaringBitmap, E>,
+    load_file: FileLoader<T, E>,
 ) -> Result<(T, RowFile)> {
     let stored_file = find_listed_file(checkpoint, hash)?;
     let file = stored_file.clone();
@@ -412,18 +450,22 @@ fn load_field_file(
     Ok(rows)
 }
 
-async fn load_posting_table(
+/// `load_file` receives `input`, and appends the segment of its file, unless that does not fit in memory.
+async fn load_posting_table<I: Clone + Send + 'static, S: Send + 'static, E: ToString + 'static>(
     context: &StorageContext,
     checkpoint: &Checkpoint,
     key: &TableKey,
     policy: IndexErrorPolicy,
-) -> Result<LoadedTable<Vec<Arc<Segment>>>> {
+    input: I,
+    load_file: FileLoader<(I, Vec<S>), E>,
+) -> Result<LoadedTable<Vec<S>>> {
     let (mut row_files, mut segments) = (Vec::new(), Vec::new());
     for entry in &checkpoint.manifest.row_tables[key] {
-        let value = (context.runtime.clone(), Vec::new());
-        let result =
-            load_row_file(context, checkpoint, entry.clone(), value, load_posting_file).await;
-        if let Some(((_, file_segments), row_file)) = policy.filter_result(result)? {
+        let value = (input.clone(), Vec::new());
+        let result = load_row_file(context, checkpoint, entry.clone(), value, load_file).await;
+        if let Some(((_, file_segments), row_file)) = policy.filter_result(result)?
+            && !file_segments.is_empty()
+        {
             segments.extend(file_segments);
             row_files.push(row_file);
         }
@@ -444,6 +486,36 @@ fn load_posting_file(
     let segment = Segment::new(postings, runtime);
     segments.push(segment.clone());
     Ok(segment.rows.clone())
+}
+
+fn load_sparse_file(
+    (budget, parts): &mut (Arc<TermBudget>, Vec<Part>),
+    content: Bytes,
+    obsolete_rows: &RoaringBitmap,
+) -> io::Result<RoaringBitmap> {
+    let mut reservation = budget.create_load_reservation();
+    if !reservation.try_cover_bytes(content.len() as u64) {
+        return Ok(RoaringBitmap::new());
+    }
+    let mut part = Part::new(liveshard_sparse_index::Segment::from_bytes(&content)?);
+    for row in obsolete_rows {
+        part.remove_row(row);
+    }
+    let rows = part.iterate_live_rows().collect();
+    parts.push(part);
+    Ok(rows)
+}
+
+fn attach_sparse_file(column: &mut VectorColumn, file: &mut RowFile, part: Part) -> io::Result<()> {
+    let rows = &file.valid_rows;
+    check_invariant(
+        rows.iter().all(|row| column.unindexed_rows.contains(row)),
+        "a distinct vector for each posting",
+    )?;
+    let weights = rows.iter().map(|row| compute_sparse_weight(column, row));
+    file.mean_row_weight = weights.sum::<u64>() as f64 / rows.len().max(1) as f64;
+    column.attach_sparse_part(0..0, part, rows, &RoaringBitmap::new());
+    Ok(())
 }
 
 async fn open_record_files(

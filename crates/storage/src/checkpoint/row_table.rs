@@ -12,11 +12,12 @@ use liveshard_index::PostingSegment;
 use liveshard_model::{ContentHash, JsonPath, PointId};
 use liveshard_rows::Row;
 use liveshard_runtime::FileFormat;
+use liveshard_sparse_index::Part;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, field_file::encode_field_file, queue::RowChanges};
-use crate::{PostingGroup, StoredFile, View, merge_policy::count_merge_inputs};
+use crate::{PostingGroup, StoredFile, VectorColumn, View, merge_policy::count_merge_inputs};
 
 pub(super) const POINT_FORMAT: FileFormat = FileFormat {
     magic: *b"LSPOINTS",
@@ -25,9 +26,17 @@ pub(super) const POINT_FORMAT: FileFormat = FileFormat {
 
 /// Bounds the work that one checkpoint spends on mostly obsolete files of one table.
 const MAX_COLLECTED_FILES: usize = 2;
-/// A row of a field index has one unit of weight per this many terms. All other rows have one unit.
+/// A row of a field index has one unit of weight per this many terms. Points and dense postings have one unit.
 const TERMS_PER_WEIGHT_UNIT: usize = 4;
 const MAX_ENCODED_TERM_BYTES: usize = 20;
+/// A sparse vector has one unit of weight per this many bytes.
+const SPARSE_BYTES_PER_WEIGHT_UNIT: usize = 64;
+
+pub(super) fn compute_sparse_weight(column: &VectorColumn, row: Row) -> u64 {
+    column
+        .get_vector_bytes(row)
+        .div_ceil(SPARSE_BYTES_PER_WEIGHT_UNIT) as u64
+}
 
 pub(super) fn compute_row_weight(term_count: usize) -> u64 {
     term_count.div_ceil(TERMS_PER_WEIGHT_UNIT).max(1) as u64
@@ -48,6 +57,10 @@ pub(super) enum TableKey {
     Postings {
         column_index: usize,
         codebook_hash: ContentHash,
+    },
+    /// Since cluster version 4.
+    SparsePostings {
+        column_index: usize,
     },
 }
 
@@ -116,8 +129,12 @@ pub(super) fn plan_tables(
                 codebook_hash: group.get_codebook().get_hash(),
             })
         });
+    let sparse_keys = (view.columns.iter())
+        .positions(|column| column.count_sparse_indexed_rows() > 0)
+        .map(|column_index| TableKey::SparsePostings { column_index });
     let keys = field_keys
         .chain(posting_keys)
+        .chain(sparse_keys)
         .chain([TableKey::Points])
         .sorted()
         .dedup();
@@ -137,7 +154,7 @@ pub(super) fn plan_tables(
                 rows |= &changes.point_rows;
                 key.plan_table(view, files, &rows, max_file_rows, is_space_low)
             }
-            TableKey::Postings { .. } => key.plan_table(
+            _ if key.is_vector_index() => key.plan_table(
                 view,
                 files,
                 &changes.vector_rows,
@@ -170,6 +187,11 @@ fn count_merged_files(row_counts: &[u64], new_row_count: u64, max_file_rows: u64
 }
 
 impl TableKey {
+    /// Whether the table may omit rows, which are then loaded as unindexed.
+    pub fn is_vector_index(&self) -> bool {
+        matches!(self, Self::Postings { .. } | Self::SparsePostings { .. })
+    }
+
     fn plan_table(
         self,
         view: &View,
@@ -199,8 +221,12 @@ impl TableKey {
             Self::Field(path) => view.get_field_index(path),
             _ => None,
         };
-        let get_weight =
-            |row| field_index.map_or(1, |index| compute_row_weight(index.get_key_count(row)));
+        let get_weight = |row| match self {
+            Self::SparsePostings { column_index } => {
+                compute_sparse_weight(&view.columns[column_index], row)
+            }
+            _ => field_index.map_or(1, |index| compute_row_weight(index.get_key_count(row))),
+        };
         let weights = files
             .iter()
             .map(RowFile::estimate_valid_weight)
@@ -236,6 +262,10 @@ impl TableKey {
                 codebook_hash,
             } => iterate_groups(view, column_index, codebook_hash)
                 .any(|group| group.rows.contains(row)),
+            Self::SparsePostings { column_index } => {
+                let column = &view.columns[column_index];
+                column.rows.contains(row) && !column.unindexed_rows.contains(row)
+            }
         }
     }
 
@@ -246,6 +276,7 @@ impl TableKey {
                 size_of::<(Row, PointId, u64, u64)>() + view.columns.len() * size_of::<(Row, u64)>()
             }
             Self::Field(_) => TERMS_PER_WEIGHT_UNIT * MAX_ENCODED_TERM_BYTES,
+            Self::SparsePostings { .. } => 2 * SPARSE_BYTES_PER_WEIGHT_UNIT,
             Self::Postings {
                 column_index,
                 codebook_hash,
@@ -290,6 +321,12 @@ impl TableKey {
                     .get_field_index(path)
                     .expect("a planned field is indexed");
                 encode_field_file(index, rows)
+            }
+            Self::SparsePostings { column_index } => {
+                let parts = view.columns[*column_index].get_sparse_index().get_parts();
+                Part::merge_parts(parts, |row| rows.contains(row))
+                    .to_bytes()
+                    .into()
             }
             Self::Postings {
                 column_index,

@@ -48,6 +48,8 @@ pub(super) fn validate_manifest(manifest: &Manifest) -> io::Result<()> {
     )?;
     let has_column = |key: &TableKey| match key {
         TableKey::Postings { column_index, .. } => *column_index < column_count,
+        TableKey::SparsePostings { column_index } => (manifest.schema.values().nth(*column_index))
+            .is_some_and(|params| params.sparse.is_some()),
         _ => true,
     };
     check_invariant(
@@ -119,7 +121,10 @@ pub(super) fn validate_view(view: &View) -> io::Result<()> {
             .iter()
             .flat_map(|file| file.iterate_record_lengths());
         check_invariant(
-            lengths.all(|length| length == vector_bytes),
+            lengths.all(|length| match params.sparse {
+                None => length == vector_bytes,
+                Some(_) => length % 8 == 4 && length / 4 <= params.get_max_word_count() as u64,
+            }),
             "vectors of the column's dimension",
         )?;
         for group in &column.groups {

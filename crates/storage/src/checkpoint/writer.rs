@@ -176,7 +176,8 @@ async fn write_row_tables(
     for plan in replica.run_in_background(job).await {
         let mut files = plan.retained_files;
         for PlannedFile { rows, weight } in plan.new_files {
-            if let (TableKey::Postings { .. }, Some(deferred)) = (&plan.key, &mut *deferred_changes)
+            if plan.key.is_vector_index()
+                && let Some(deferred) = deferred_changes
             {
                 deferred.vector_rows |= rows;
                 continue;
@@ -187,7 +188,7 @@ async fn write_row_tables(
             let (content, valid_rows) = replica
                 .run_in_background(move || (key.encode_file(&view, &rows), rows))
                 .await;
-            if matches!(plan.key, TableKey::Postings { .. })
+            if plan.key.is_vector_index()
                 && !fits_above_reserve(replica, content.len() as u64).await?
             {
                 deferred_changes.get_or_insert_default().vector_rows |= valid_rows;

@@ -7,6 +7,7 @@ mod field_indexing;
 mod posting_merge;
 mod posting_purge;
 mod record_files;
+mod sparse_indexing;
 mod vector_indexing;
 
 use std::{sync::Arc, time::Duration};
@@ -14,6 +15,7 @@ use std::{sync::Arc, time::Duration};
 use itertools::izip;
 use liveshard_model::{Error, Result};
 use liveshard_runtime::{Backoff, Executor, Task};
+pub(crate) use sparse_indexing::build_segment;
 pub(crate) use vector_indexing::encode_rows;
 
 use crate::{checkpoint::save_checkpoint, replica::Replica, state::State};
@@ -29,10 +31,11 @@ enum Job {
     FieldIndexing,
     FieldConversion,
     PostingPurge,
+    SparseIndexing,
 }
 
 impl Job {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Flush,
         Self::Checkpoint,
         Self::Compaction,
@@ -41,6 +44,7 @@ impl Job {
         Self::FieldIndexing,
         Self::FieldConversion,
         Self::PostingPurge,
+        Self::SparseIndexing,
     ];
 
     /// `idle_time` is the time since the last write.
@@ -61,6 +65,7 @@ impl Job {
             Self::FieldIndexing => state.view.iterate_missing_fields().next().is_some(),
             Self::FieldConversion => state.view.iterate_outdated_fields().next().is_some(),
             Self::PostingPurge => posting_purge::is_due(state),
+            Self::SparseIndexing => sparse_indexing::is_due(state),
         }
     }
 
@@ -74,6 +79,7 @@ impl Job {
             Self::FieldIndexing => field_indexing::index_fields(replica).await?,
             Self::FieldConversion => field_conversion::convert_fields(replica).await?,
             Self::PostingPurge => posting_purge::purge_postings(replica).await,
+            Self::SparseIndexing => sparse_indexing::index_sparse_vectors(replica).await?,
         }
         Ok(())
     }

@@ -17,5 +17,6 @@ mod restores;
 mod seeding;
 mod size_limits;
 mod snapshots;
+mod sparse_vectors;
 mod store_faults;
 mod waits;

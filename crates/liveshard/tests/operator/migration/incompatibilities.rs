@@ -34,7 +34,7 @@ async fn dry_run_lists_every_incompatibility() {
                 "image": {"size": 2, "distance": "Dot"},
                 "tokens": {"size": 2, "distance": "Dot", "datatype": "uint8", "multivector_config": {"comparator": "max_sim"}},
             },
-            "sparse_vectors": {"terms": {}},
+            "sparse_vectors": {"terms": {"index": {"datatype": "uint8"}}},
             "sharding_method": "custom",
         },
         "strict_mode_config": {"enabled": true},
@@ -57,7 +57,7 @@ async fn dry_run_lists_every_incompatibility() {
     let mut expected = vec![
         ("vector \"tokens\"", "`datatype`"),
         ("vector \"tokens\"", "multi-vectors"),
-        ("parameter", "sparse vectors"),
+        ("vector \"terms\"", "`datatype`"),
         ("parameter", "shard keys"),
         ("parameter", "strict mode"),
         ("parameter", "shard_number must be 4096 or smaller"),
@@ -204,4 +204,45 @@ async fn write_consistency_above_a_majority_is_copied_with_a_warning() {
         .fetch_result("GET /collections/copy", Value::Null)
         .await;
     assert_eq!(info["config"]["params"]["write_consistency_factor"], 3);
+}
+
+#[tokio::test]
+async fn sparse_vectors_are_copied_and_compared() {
+    let harness = Harness::start_cluster(1).await;
+    let build_vectors = |index: u32| json!({"": [1.0, 2.0], "terms": {"indices": [index, u32::MAX], "values": [0.5, -1.0]}});
+    let start_source = async |indexes: [u32; 3]| {
+        let mut source = MockQdrant::new(&[3]);
+        source.info["config"]["params"]["sparse_vectors"] = json!({"terms": {"modifier": "idf"}});
+        for (point, index) in source.replicas[0].values_mut().zip(indexes) {
+            point["vector"] = build_vectors(index);
+        }
+        source.start_server().await
+    };
+    let command = start_source([1, 2, 3]).await;
+    let config = json!({"vectors": {"size": 2, "distance": "Dot"}});
+    harness.fetch_result("PUT /collections/copy", config).await;
+    let expected = [("vectors", "terms")];
+    assert_incompatibilities(&harness, &format!("{command} --update"), &expected).await;
+    harness
+        .fetch_result("DELETE /collections/copy", Value::Null)
+        .await;
+
+    assert_eq!(run_pass(&harness, &command).await, [0, 3, 0, 0]);
+    let info = harness
+        .fetch_result("GET /collections/copy", Value::Null)
+        .await;
+    assert_eq!(
+        info["config"]["params"]["sparse_vectors"]["terms"]["modifier"],
+        "idf"
+    );
+    harness.run_command(super::locks::UNLOCK_COMMAND).await;
+    let command = start_source([1, 2, 4]).await + " --state-file second.json --update";
+    assert_eq!(run_pass(&harness, &command).await, [2, 0, 1, 0]);
+    let page = harness
+        .fetch_result(
+            "POST /collections/copy/points/scroll",
+            json!({"with_vector": true}),
+        )
+        .await;
+    assert_eq!(page["points"][2]["vector"], build_vectors(4));
 }

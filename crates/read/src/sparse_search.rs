@@ -1,0 +1,143 @@
+//! Searches of sparse vectors. All those of a request share one call per node, or two if a node
+//! needs the frequencies of other nodes for the `idf` modifier.
+
+use std::sync::Arc;
+
+use liveshard_model::{
+    Distance, Filter, QueryRequest, Result, ScoredRecord, SparseParams, Vector, limits::ResultSize,
+};
+use liveshard_query::{
+    Frequencies, GroupedViews, SparseRequest, count_sparse_frequencies, merge_search_results,
+    search_sparse_vectors,
+};
+use liveshard_routing::{CollectionResult, ResolvedCollection};
+use liveshard_runtime::Runtime;
+use serde::{Deserialize, Serialize};
+
+use crate::{ReadOperation, ShardReader, fan_out::read_all_shards};
+
+/// A call for more hits is too long for its duration to indicate a slow node.
+const MAX_HEDGED_HIT_COUNT: usize = 1_000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SparseSearch {
+    request: Arc<SparseRequest>,
+    /// Present until the query's values are multiplied by their inverse document frequencies.
+    idf_corpus: Option<Filter>,
+}
+
+impl SparseSearch {
+    /// The result includes the hits before `request.offset`.
+    pub fn new(request: QueryRequest, vector: Vector, params: SparseParams) -> Self {
+        Self {
+            idf_corpus: (params.has_idf).then(|| *request.idf_corpus.unwrap_or_default()),
+            request: Arc::new(SparseRequest {
+                vector_name: request.vector_name,
+                vector,
+                filter: request.filter,
+                limit: request.offset + request.limit,
+                score_threshold: request.score_threshold,
+                projection: request.projection,
+            }),
+        }
+    }
+
+    fn apply_idf(&mut self, frequencies: &Frequencies) {
+        Arc::make_mut(&mut self.request).apply_idf(frequencies);
+        self.idf_corpus = None;
+    }
+}
+
+/// Only a collection of cluster version 4 has sparse vectors.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SearchSparse {
+    searches: Vec<SparseSearch>,
+    shard_count: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SparseOutput {
+    Hits(Vec<ScoredRecord>),
+    /// The search has an `idf_corpus`, and the node reads only some of the shards.
+    Frequencies(Frequencies),
+}
+
+impl ReadOperation for SearchSparse {
+    const NAME: &'static str = "node.search_sparse";
+    type Output = Vec<SparseOutput>;
+
+    fn is_hedged(&self) -> bool {
+        let limits = self.searches.iter().map(|search| search.request.limit);
+        limits.sum::<usize>() <= MAX_HEDGED_HIT_COUNT
+    }
+
+    fn measure_output(outputs: &Self::Output, size: &ResultSize) -> Result<()> {
+        for output in outputs {
+            match output {
+                SparseOutput::Hits(hits) => size.add_scored_records(hits)?,
+                SparseOutput::Frequencies(counts) => {
+                    size.add_memory_bytes(size_of_val(&*counts.index_counts))
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
+        let (mut outputs, size) = (Vec::new(), ResultSize::default());
+        for search in &self.searches {
+            tokio::task::coop::consume_budget().await;
+            let mut request = search.request.clone();
+            if let Some(corpus) = &search.idf_corpus {
+                let frequencies =
+                    count_sparse_frequencies(runtime, views, &request, corpus).await?;
+                if views.len() < self.shard_count {
+                    outputs.push(SparseOutput::Frequencies(frequencies));
+                    continue;
+                }
+                Arc::make_mut(&mut request).apply_idf(&frequencies);
+            }
+            let hits = search_sparse_vectors(runtime, views, &request).await?;
+            size.add_scored_records(&hits)?;
+            outputs.push(SparseOutput::Hits(hits));
+        }
+        Ok(outputs)
+    }
+}
+
+/// Returns the ranking of each of `searches`.
+pub(crate) async fn run_sparse_searches(
+    reader: &ShardReader,
+    resolved: &ResolvedCollection,
+    searches: Vec<SparseSearch>,
+) -> CollectionResult<Vec<Vec<ScoredRecord>>> {
+    let mut rankings = vec![Vec::new(); searches.len()];
+    let mut pending_searches = Vec::from_iter(searches.into_iter().enumerate());
+    while !pending_searches.is_empty() {
+        let operation = SearchSparse {
+            searches: (pending_searches.iter().map(|(_, search)| search.clone())).collect(),
+            shard_count: resolved.collection.shards.len(),
+        };
+        let parts = Box::pin(read_all_shards(reader, resolved, operation)).await?;
+        let mut parts = Vec::from_iter(parts.into_iter().map(Vec::into_iter));
+        pending_searches.retain_mut(|(index, search)| {
+            let (mut results, mut frequencies) = (Vec::new(), Frequencies::default());
+            for output in parts.iter_mut().flat_map(Iterator::next) {
+                match output {
+                    SparseOutput::Hits(hits) => results.push(hits),
+                    SparseOutput::Frequencies(addend) => frequencies += addend,
+                }
+            }
+            let is_pending = search.idf_corpus.is_some() && results.is_empty();
+            match is_pending {
+                true => search.apply_idf(&frequencies),
+                false => {
+                    rankings[*index] =
+                        merge_search_results(results, Distance::Dot, 0, search.request.limit)
+                }
+            }
+            is_pending
+        });
+    }
+    Ok(rankings)
+}

@@ -1,0 +1,128 @@
+//! The segments of one column, and the vectors that have been removed from them.
+
+use std::{ops::Range, sync::Arc};
+
+use liveshard_model::SparseVector;
+use liveshard_rows::{Bitset, Row, RowSet};
+
+use crate::{Collector, Segment, iterate_common_positions, search::search_part};
+
+/// A segment without its removed vectors.
+#[derive(Clone, Debug)]
+pub struct Part {
+    pub(crate) segment: Arc<Segment>,
+    pub(crate) removed_ordinals: RowSet,
+}
+
+impl Part {
+    pub fn new(segment: Segment) -> Self {
+        Self {
+            segment: Arc::new(segment),
+            removed_ordinals: RowSet::default(),
+        }
+    }
+
+    pub fn get_segment(&self) -> &Segment {
+        &self.segment
+    }
+
+    pub fn get_removed_count(&self) -> usize {
+        self.removed_ordinals.len()
+    }
+
+    /// In the order of the segment.
+    pub fn iterate_live_rows(&self) -> impl Iterator<Item = Row> {
+        let rows = (0..).zip(self.segment.get_rows());
+        rows.filter_map(|(ordinal, &row)| (!self.removed_ordinals.contains(ordinal)).then_some(row))
+    }
+
+    /// Returns whether `row` was live.
+    pub fn remove_row(&mut self, row: Row) -> bool {
+        (self.segment.find_ordinal(row))
+            .is_some_and(|ordinal| self.removed_ordinals.insert(ordinal))
+    }
+
+    /// Copies the live vectors of the selected rows of `parts`, in their order.
+    pub fn merge_parts(parts: &[Self], is_selected: impl Fn(Row) -> bool) -> Segment {
+        let segments = Vec::from_iter(parts.iter().map(Self::get_segment));
+        Segment::merge_segments(&segments, |position, ordinal| {
+            !parts[position].removed_ordinals.contains(ordinal)
+                && is_selected(segments[position].get_rows()[ordinal as usize])
+        })
+    }
+
+    fn count_frequencies(&self, indexes: &[u32], corpus: Option<&Bitset>, frequencies: &mut [u64]) {
+        let postings = &self.segment.postings;
+        let removed_ordinals = Bitset::from_row_set(&self.removed_ordinals);
+        let removed_list = Vec::from_iter(self.removed_ordinals.iter());
+        for (&index, frequency) in indexes.iter().zip(frequencies) {
+            let list = &postings.ordinals[self.segment.find_list(index)];
+            let live_ordinals =
+                (list.iter()).filter(|&&ordinal| !removed_ordinals.contains(ordinal));
+            *frequency += match corpus {
+                Some(corpus) => live_ordinals
+                    .filter(|&&ordinal| corpus.contains(postings.rows[ordinal as usize]))
+                    .count(),
+                // A lookup costs about as much as 16 tests of a bit.
+                None if 16 * removed_list.len() > list.len() => live_ordinals.count(),
+                None => list.len() - iterate_common_positions(&removed_list, list).count(),
+            } as u64;
+        }
+    }
+}
+
+/// Each row is live in at most one part, so a removed row can be reused at once. `clone` copies no
+/// postings.
+#[derive(Clone, Debug, Default)]
+pub struct SparseIndex {
+    parts: Vec<Part>,
+}
+
+impl SparseIndex {
+    /// In ascending order of `Segment::get_size`.
+    pub fn get_parts(&self) -> &[Part] {
+        &self.parts
+    }
+
+    /// Replaces the parts at `positions` with `part`.
+    pub fn replace_parts(&mut self, positions: Range<usize>, part: Part) {
+        self.parts.drain(positions);
+        let size = part.segment.get_size();
+        if size > 0 {
+            let position = (self.parts).partition_point(|other| other.segment.get_size() < size);
+            self.parts.insert(position, part);
+        }
+    }
+
+    /// Keeps the position of every part. Returns whether `row` was live.
+    pub fn remove_row(&mut self, row: Row) -> bool {
+        self.parts.iter_mut().rev().any(|part| part.remove_row(row))
+    }
+
+    /// Returns the total length of the lists of `indexes`, which bounds the work of a search.
+    pub fn count_postings(&self, indexes: &[u32]) -> usize {
+        let lists = (self.parts.iter())
+            .flat_map(|part| indexes.iter().map(|&index| part.segment.find_list(index)));
+        lists.map(|list| list.len()).sum()
+    }
+
+    /// Adds to each of `frequencies` the number of live vectors that have its element of `indexes`,
+    /// among the rows of `corpus` if there is one.
+    pub fn count_frequencies(
+        &self,
+        indexes: &[u32],
+        corpus: Option<&Bitset>,
+        frequencies: &mut [u64],
+    ) {
+        for part in &self.parts {
+            part.count_frequencies(indexes, corpus, frequencies);
+        }
+    }
+
+    /// Passes `collector` every live vector that shares an index with `query` and reaches its minimum score.
+    pub fn search_vectors(&self, query: SparseVector, collector: &mut impl Collector) {
+        for part in self.parts.iter().rev() {
+            search_part(part, query, collector);
+        }
+    }
+}

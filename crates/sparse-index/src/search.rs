@@ -1,0 +1,194 @@
+//! Block-max MaxScore, term at a time within each window of ordinals.
+//!
+//! In a window, the optional terms are those whose bounds together stay below the minimum score. Only
+//! the vectors in the lists of the other terms are candidates. If there is no other term, the window is skipped.
+
+use std::ops::Range;
+
+use liveshard_model::SparseVector;
+use liveshard_rows::{Row, run_vectorized};
+
+use crate::{
+    Part, Segment, iterate_common_positions,
+    score::{count_lower_elements, multiply_values},
+};
+
+/// The scores of one window fit in the L1 cache.
+const WINDOW_LEN: usize = 4_096;
+/// Marks a vector that shares no index with the query. No sum of products has these bits.
+const NO_SCORE: f32 = -0.0;
+/// Finding one candidate in a list costs about as much as adding this many postings.
+const LOOKUP_COST: usize = 12;
+/// With more of the minimum score, optional terms would leave too many candidates to look up.
+const MAX_OPTIONAL_SHARE: f32 = 0.7;
+
+pub trait Collector {
+    /// The inclusive lower bound of the scores that can still enter the result. It never falls.
+    fn get_min_score(&self) -> f32;
+
+    fn add_hit(&mut self, row: Row, score: f32);
+}
+
+struct Term {
+    query_value: f32,
+    /// The positions of the term's postings in the current window.
+    window: Range<usize>,
+    list_end: usize,
+    /// No product in the current window has a higher magnitude.
+    bound: f32,
+}
+
+struct Window<'a> {
+    segment: &'a Segment,
+    first_ordinal: u32,
+    /// Indexed by the ordinal modulo `WINDOW_LEN`.
+    scores: [f32; WINDOW_LEN],
+    /// Ascending ordinals.
+    candidates: Vec<u32>,
+}
+
+pub(crate) fn search_part(part: &Part, query: SparseVector, collector: &mut impl Collector) {
+    let segment = part.get_segment();
+    let mut terms = Vec::from_iter(query.iterate_elements().map(|(index, query_value)| {
+        let list = segment.find_list(index);
+        Term {
+            query_value,
+            window: list.start..list.start,
+            list_end: list.end,
+            bound: 0.0,
+        }
+    }));
+    let mut window = Window {
+        segment,
+        first_ordinal: 0,
+        scores: [NO_SCORE; WINDOW_LEN],
+        candidates: Vec::new(),
+    };
+    run_vectorized(
+        #[inline(always)]
+        || {
+            while window.advance_terms(&mut terms) {
+                window.score_candidates(&terms, collector.get_min_score());
+                for &ordinal in &window.candidates {
+                    let score = window.scores[ordinal as usize % WINDOW_LEN];
+                    if score >= collector.get_min_score()
+                        && !part.removed_ordinals.contains(ordinal)
+                    {
+                        collector.add_hit(segment.get_rows()[ordinal as usize], score);
+                    }
+                }
+            }
+        },
+    );
+}
+
+impl Window<'_> {
+    /// Moves to the next window that has a posting. Returns false if there is none.
+    #[inline(always)]
+    fn advance_terms(&mut self, terms: &mut Vec<Term>) -> bool {
+        let ordinals = &self.segment.postings.ordinals;
+        terms.retain(|term| term.window.end < term.list_end);
+        let Some(next_ordinal) = terms.iter().map(|term| ordinals[term.window.end]).min() else {
+            return false;
+        };
+        self.first_ordinal = next_ordinal - next_ordinal % WINDOW_LEN as u32;
+        let end_ordinal = self.first_ordinal.saturating_add(WINDOW_LEN as u32);
+        for term in terms {
+            let start = term.window.end;
+            term.window =
+                start..start + count_lower_elements(&ordinals[start..term.list_end], end_ordinal);
+            term.bound =
+                term.query_value.abs() * self.segment.compute_value_bound(term.window.clone());
+        }
+        true
+    }
+
+    /// Leaves at least the vectors that reach `min_score` in `candidates`, with their exact scores.
+    /// `terms` are in index order.
+    #[inline(always)]
+    fn score_candidates(&mut self, terms: &[Term], min_score: f32) {
+        self.candidates.clear();
+        let total_bound: f32 = terms.iter().map(|term| term.bound).sum();
+        // Sums in different orders differ by less than this margin.
+        let margin = total_bound * (2 * terms.len() + 4) as f32 * f32::EPSILON + f32::MIN_POSITIVE;
+        let min_estimate = min_score - margin;
+        if total_bound < min_estimate {
+            return;
+        }
+        let mut sorted_terms = Vec::from_iter(terms.iter().filter(|term| !term.window.is_empty()));
+        sorted_terms.sort_unstable_by(|left, right| left.bound.total_cmp(&right.bound));
+        // Element `i` is the sum of the bounds of the first `i` terms.
+        let mut bound_sums = vec![0.0];
+        for term in &sorted_terms {
+            let sum = bound_sums[bound_sums.len() - 1] + term.bound;
+            if sum >= MAX_OPTIONAL_SHARE * min_estimate {
+                break;
+            }
+            bound_sums.push(sum);
+        }
+        let (optional_terms, essential_terms) = sorted_terms.split_at(bound_sums.len() - 1);
+
+        self.scores.fill(NO_SCORE);
+        if optional_terms.is_empty() {
+            for term in terms {
+                self.add_all_postings(term);
+            }
+            return self.select_candidates(min_score);
+        }
+        for term in essential_terms {
+            self.add_all_postings(term);
+        }
+        self.select_candidates(min_estimate - bound_sums[optional_terms.len()]);
+        for (term, remaining_bound) in optional_terms.iter().zip(&bound_sums).rev() {
+            self.add_candidate_postings(term);
+            let (scores, min_sum) = (&self.scores, min_estimate - remaining_bound);
+            (self.candidates).retain(|&ordinal| scores[ordinal as usize % WINDOW_LEN] >= min_sum);
+        }
+        for &ordinal in &self.candidates {
+            self.scores[ordinal as usize % WINDOW_LEN] = NO_SCORE;
+        }
+        for term in terms {
+            self.add_candidate_postings(term);
+        }
+    }
+
+    #[inline(always)]
+    fn add_all_postings(&mut self, term: &Term) {
+        let postings = &self.segment.postings;
+        let values = &postings.values[term.window.clone()];
+        for (&ordinal, &value) in postings.ordinals[term.window.clone()].iter().zip(values) {
+            self.scores[ordinal as usize % WINDOW_LEN] += multiply_values(term.query_value, value);
+        }
+    }
+
+    /// May also change the scores of other vectors.
+    #[inline(always)]
+    fn add_candidate_postings(&mut self, term: &Term) {
+        if term.window.len() < LOOKUP_COST * self.candidates.len() {
+            return self.add_all_postings(term);
+        }
+        let postings = &self.segment.postings;
+        let ordinals = &postings.ordinals[term.window.clone()];
+        for (_, position) in iterate_common_positions(&self.candidates, ordinals) {
+            let value = postings.values[term.window.start + position];
+            self.scores[ordinals[position] as usize % WINDOW_LEN] +=
+                multiply_values(term.query_value, value);
+        }
+    }
+
+    #[inline(always)]
+    fn select_candidates(&mut self, min_sum: f32) {
+        for (chunk_index, scores) in (0..).zip(self.scores.as_chunks::<32>().0) {
+            let mut mask = 0u32;
+            for (offset, score) in scores.iter().enumerate() {
+                let is_candidate = (*score >= min_sum) & (score.to_bits() != NO_SCORE.to_bits());
+                mask |= u32::from(is_candidate) << offset;
+            }
+            while mask != 0 {
+                (self.candidates)
+                    .push(self.first_ordinal + 32 * chunk_index + mask.trailing_zeros());
+                mask &= mask - 1;
+            }
+        }
+    }
+}

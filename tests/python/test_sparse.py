@@ -1,0 +1,159 @@
+"""Sparse vectors and hybrid queries, compared with the client's local mode."""
+
+import random
+from collections.abc import Iterator
+
+import pytest
+from qdrant_client import QdrantClient, models
+from reference import build_match_filter, expect_error
+
+POINT_COUNT = 600
+DENSE_CONFIG = {"image": models.VectorParams(size=4, distance="Dot")}
+SPARSE_CONFIG = {
+    "terms": models.SparseVectorParams(index=models.SparseIndexParams(on_disk=True)),
+    "words": models.SparseVectorParams(modifier="idf"),
+}
+IS_RED = build_match_filter("color", "red")
+
+
+def generate_sparse_vector(rng: random.Random) -> models.SparseVector:
+    indexes = list({2**32 - int(300 ** rng.random()) for _ in range(rng.randint(1, 12))})
+    return models.SparseVector(indices=indexes, values=[rng.uniform(-0.3, 1) for _ in indexes])
+
+
+def generate_point(rng: random.Random, point_id: int) -> models.PointStruct:
+    vectors = {name: generate_sparse_vector(rng) for name in SPARSE_CONFIG if rng.random() < 0.9}
+    vectors["image"] = [rng.random() for _ in range(4)]
+    payload = {"color": rng.choice(["red", "green", "blue"]), "brand": rng.randrange(40)}
+    return models.PointStruct(id=point_id, vector=vectors, payload=payload)
+
+
+def fill_collection(client: QdrantClient, name: str, shard_count: int) -> None:
+    rng = random.Random(1)
+    client.create_collection(
+        name,
+        DENSE_CONFIG,
+        sparse_vectors_config=SPARSE_CONFIG,
+        shard_number=shard_count,
+        replication_factor=1,
+    )
+    for point_ids in [range(POINT_COUNT), range(0, POINT_COUNT, 7)]:
+        client.upsert(name, [generate_point(rng, point_id) for point_id in point_ids])
+    updates = [
+        models.PointVectors(id=point_id, vector={"terms": generate_sparse_vector(rng)})
+        for point_id in range(0, POINT_COUNT, 11)
+    ]
+    client.update_vectors(name, updates)
+    client.delete_vectors(name, ["words"], list(range(0, POINT_COUNT, 13)))
+    client.delete(name, list(range(5, POINT_COUNT, 17)))
+
+
+@pytest.fixture(name="local")
+def open_local_client() -> Iterator[QdrantClient]:
+    client = QdrantClient(":memory:")
+    yield client
+    client.close()
+
+
+def assert_hits_equal(actual: list[models.ScoredPoint], expected: list[models.ScoredPoint]) -> None:
+    assert [hit.id for hit in actual] == [hit.id for hit in expected]
+    assert [hit.score for hit in actual] == pytest.approx([hit.score for hit in expected], abs=1e-4)
+
+
+@pytest.mark.parametrize("shard_count", [1, 5])
+def test_queries_match_local_mode(
+    client: QdrantClient, local: QdrantClient, name: str, shard_count: int
+) -> None:
+    for each_client in [client, local]:
+        fill_collection(each_client, name, shard_count)
+    client.create_payload_index(name, "brand", "integer")
+    rng = random.Random(2)
+    corpus = models.SearchParams(idf=models.IdfCorpusParams(corpus=IS_RED))
+    for using in [*SPARSE_CONFIG] * 3:
+        vector = generate_sparse_vector(rng)
+        prefetches = [
+            models.Prefetch(query=vector, using=using, limit=30),
+            models.Prefetch(query=[rng.random() for _ in range(4)], using="image", limit=30),
+        ]
+        examples = models.RecommendInput(positive=[1, vector], negative=[2])
+        for arguments in [
+            {"limit": 1000},
+            {"offset": 7},
+            {"query_filter": IS_RED},
+            {"query_filter": build_match_filter("brand", 3)},
+            {"score_threshold": 0.4, "limit": 1000},
+            {"search_params": corpus if using == "words" else None},
+            {"query": 1},
+            {"query": models.RecommendQuery(recommend=examples)},
+            {"prefetch": prefetches[1]},
+            {"prefetch": prefetches, "query": models.FusionQuery(fusion="dbsf"), "using": None},
+        ]:
+            arguments = {"query": vector, "using": using} | arguments
+            assert_hits_equal(*(c.query_points(name, **arguments).points for c in [client, local]))
+        # Equal ranks tie, and local mode does not order ties by id.
+        fusion = {"prefetch": prefetches, "query": models.FusionQuery(fusion="rrf"), "limit": 60}
+        actual, expected = (
+            {hit.id: hit.score for hit in c.query_points(name, **fusion).points}
+            for c in [client, local]
+        )
+        assert actual == pytest.approx(expected)
+        actual, expected = (
+            c.query_points_groups(name, "brand", vector, using=using, limit=3, group_size=2).groups
+            for c in [client, local]
+        )
+        for actual_group, expected_group in zip(actual, expected, strict=True):
+            assert_hits_equal(actual_group.hits, expected_group.hits)
+    has_words = models.Filter(must=[models.HasVectorCondition(has_vector="words")])
+    assert client.count(name, has_words) == local.count(name, has_words)
+
+
+def test_vectors_and_parameters_are_returned(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, {}, sparse_vectors_config=SPARSE_CONFIG)
+    assert client.get_collection(name).config.params.sparse_vectors == SPARSE_CONFIG
+    empty = models.SparseVector(indices=[], values=[])
+    unsorted = models.SparseVector(indices=[9, 0], values=[0.5, 0.0])
+    client.upsert(name, models.Batch(ids=[1, 2], vectors={"terms": [empty, unsorted]}))
+    expected = [{"terms": empty}, {"terms": models.SparseVector(indices=[0, 9], values=[0.0, 0.5])}]
+    assert [point.vector for point in client.retrieve(name, [1, 2], with_vectors=True)] == expected
+    assert [point.vector for point in client.scroll(name, with_vectors=["terms"])[0]] == expected
+    assert client.query_points(name, empty, using="terms").points == []
+
+    tuning = models.SparseVectorParams(index=models.SparseIndexParams(full_scan_threshold=7))
+    client.update_collection(name, sparse_vectors_config={"words": tuning})
+    params = client.get_collection(name).config.params.sparse_vectors["words"]
+    assert (params.index.full_scan_threshold, params.modifier) == (7, "idf")
+
+
+def test_errors_name_their_cause(client: QdrantClient, name: str) -> None:
+    with expect_error(400, "must be unique"):
+        client.create_collection(
+            name, DENSE_CONFIG, sparse_vectors_config={"image": models.SparseVectorParams()}
+        )
+    client.create_collection(name, DENSE_CONFIG, sparse_vectors_config=SPARSE_CONFIG)
+    valid = models.SparseVector(indices=[1], values=[1.0])
+    too_many = list(range(65_537))
+    for vectors, text in [
+        ({"terms": models.SparseVector(indices=[1, 1], values=[1, 2])}, "got 1 twice"),
+        ({"terms": models.SparseVector(indices=[1, 2], values=[1])}, "as many `values`"),
+        ({"terms": models.SparseVector(indices=too_many, values=too_many)}, "65536 or smaller"),
+        ({"terms": models.SparseVector(indices=[1], values=[1e30])}, "Euclidean norm"),
+        ({"terms": [1.0]}, "must be sparse"),
+        ({"image": valid}, "must be dense"),
+    ]:
+        points = [models.PointStruct(id=1, vector={"terms": valid})]
+        with expect_error(400, text):
+            client.upsert(name, [*points, models.PointStruct(id=2, vector=vectors)])
+    assert client.count(name).count == 0
+    examples = models.RecommendInput(positive=[valid], strategy="best_score")
+    for query, text in [
+        (models.RecommendQuery(recommend=examples), "`best_score`"),
+        (models.NearestQuery(nearest=valid, mmr=models.Mmr()), "`mmr`"),
+        ([1.0], "must be sparse"),
+    ]:
+        with expect_error(400, text):
+            client.query_points(name, query, using="terms")
+    corpus = models.SearchParams(idf=models.IdfCorpusParams(corpus=IS_RED))
+    with expect_error(400, "`idf` modifier"):
+        client.query_points(name, valid, using="terms", search_params=corpus)
+    with expect_error(400, "changing the `modifier`"):
+        client.update_collection(name, sparse_vectors_config={"terms": SPARSE_CONFIG["words"]})
