@@ -1,5 +1,6 @@
 """Sparse vectors and hybrid queries, compared with the client's local mode."""
 
+import math
 import random
 from collections.abc import Iterator
 
@@ -8,6 +9,7 @@ from qdrant_client import QdrantClient, models
 from reference import build_match_filter, expect_error
 
 POINT_COUNT = 600
+EXAMPLE_IDS = [1, 2]
 DENSE_CONFIG = {"image": models.VectorParams(size=4, distance="Dot")}
 SPARSE_CONFIG = {
     "terms": models.SparseVectorParams(index=models.SparseIndexParams(on_disk=True)),
@@ -22,7 +24,8 @@ def generate_sparse_vector(rng: random.Random) -> models.SparseVector:
 
 
 def generate_point(rng: random.Random, point_id: int) -> models.PointStruct:
-    vectors = {name: generate_sparse_vector(rng) for name in SPARSE_CONFIG if rng.random() < 0.9}
+    names = [name for name in SPARSE_CONFIG if point_id in EXAMPLE_IDS or rng.random() < 0.9]
+    vectors = {name: generate_sparse_vector(rng) for name in names}
     vectors["image"] = [rng.random() for _ in range(4)]
     payload = {"color": rng.choice(["red", "green", "blue"]), "brand": rng.randrange(40)}
     return models.PointStruct(id=point_id, vector=vectors, payload=payload)
@@ -157,3 +160,24 @@ def test_errors_name_their_cause(client: QdrantClient, name: str) -> None:
         client.query_points(name, valid, using="terms", search_params=corpus)
     with expect_error(400, "changing the `modifier`"):
         client.update_collection(name, sparse_vectors_config={"terms": SPARSE_CONFIG["words"]})
+
+
+def test_bm25_documents_are_ranked(client: QdrantClient, name: str) -> None:
+    def build_document(text: str, **options: object) -> models.Document:
+        return models.Document(text=text, model="Qdrant/bm25", options={"avg_len": 3} | options)
+
+    client.create_collection(name, {}, sparse_vectors_config=SPARSE_CONFIG, shard_number=3)
+    texts = ["Running shoes for the trail", "A shoe, another shoe", "Red socks", "The"]
+    points = [
+        models.PointStruct(id=point_id, vector={"words": build_document(text)})
+        for point_id, text in enumerate(texts)
+    ]
+    client.upsert(name, points)
+    # 2 of 4 points have "shoe", and 1 has "run". Both hits have the average length.
+    expected = {0: math.log(2) + math.log(10 / 3), 1: 1.375 * math.log(2)}
+    query = build_document("she runs in SHOES, shoes")
+    for arguments in [{"query": query}, {"query": models.NearestQuery(nearest=query)}]:
+        hits = client.query_points(name, using="words", **arguments).points
+        assert {hit.id: hit.score for hit in hits} == pytest.approx(expected)
+    with expect_error(400, "`b` must be from 0 to 1"):
+        client.query_points(name, build_document("shoe", b=2), using="words")

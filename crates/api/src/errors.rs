@@ -11,7 +11,7 @@ pub const RETRY_AFTER_SECONDS: u32 = 1;
 const MAX_MESSAGE_BYTES: usize = 2048;
 
 pub const MULTI_VECTORS: &str = "multi-vectors";
-pub const INFERENCE: &str = "server-side inference";
+pub const INFERENCE: &str = "server-side inference of images and objects";
 pub const SHARD_KEYS: &str = "shard keys";
 pub const DISTANCE_MATRICES: &str = "distance matrices";
 pub const NODE_SNAPSHOTS: &str = "whole-node snapshots";

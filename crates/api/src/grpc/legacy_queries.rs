@@ -1,5 +1,6 @@
 //! The `Search*`, `Recommend*` and `Discover*` methods, as their `Query*` equivalents.
 
+use liveshard_bm25::TextRole;
 use liveshard_model::{Result, Service};
 use qdrant_client::qdrant::{
     self as proto, target_vector::Target, vector_example::Example, vector_input,
@@ -213,7 +214,7 @@ fn convert_example(example: Example) -> Result<proto::VectorInput> {
     Ok(match example {
         Example::Id(id) => id.into(),
         Example::Vector(vector) => {
-            let vector = decode_vector(vector)?;
+            let vector = decode_vector(vector, TextRole::Query)?;
             match vector.as_sparse() {
                 None => vector.to_vec().into(),
                 Some(sparse) => wrap_sparse_vector(encode_sparse_vector(sparse)),

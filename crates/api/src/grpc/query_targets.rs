@@ -1,5 +1,6 @@
 //! The protobuf forms of the `query` and `order_by` fields.
 
+use liveshard_bm25::TextRole;
 use liveshard_model::{
     Error, ExampleScoring, OrderBy, OrderValue, QueryTarget, Result, Vector, VectorInput,
     parse_datetime,
@@ -9,7 +10,7 @@ use qdrant_client::qdrant::{self as proto, query::Variant, start_from, vector_in
 use super::{
     filters::decode_timestamp,
     formulas::decode_formula,
-    values::{decode_enum, decode_id},
+    values::{decode_document, decode_enum, decode_id},
 };
 use crate::{
     errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error, require_field},
@@ -109,6 +110,9 @@ fn decode_input(input: proto::VectorInput) -> Result<VectorInput> {
             Vector::from_sparse(&sparse.indices, &sparse.values).map(VectorInput::Vector)
         }
         vector_input::Variant::MultiDense(_) => Err(build_unsupported_error(MULTI_VECTORS)),
+        vector_input::Variant::Document(document) => {
+            decode_document(document, TextRole::Query).map(VectorInput::Vector)
+        }
         _ => Err(build_unsupported_error(INFERENCE)),
     }
 }

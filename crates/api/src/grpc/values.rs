@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use liveshard_bm25::{TextRole, embed_text};
 use liveshard_model::{
     Error, JsonObject, NamedVectors, OrderValue, Payload, Point, PointId, Record, Result,
     ScoredRecord, SparseVector, Vector, estimate_json_tree_bytes,
@@ -40,11 +41,13 @@ pub fn decode_ids<T: FromIterator<PointId>>(ids: Vec<proto::PointId>) -> Result<
 pub fn decode_point(point: proto::PointStruct) -> Result<Point> {
     let options = point.vectors.and_then(|vectors| vectors.vectors_options);
     let vectors = match require_field(options, "vectors")? {
-        vectors::VectorsOptions::Vector(vector) => [(String::new(), decode_vector(vector)?)].into(),
+        vectors::VectorsOptions::Vector(vector) => {
+            [(String::new(), decode_vector(vector, TextRole::Document)?)].into()
+        }
         vectors::VectorsOptions::Vectors(named) => named
             .vectors
             .into_iter()
-            .map(|(name, vector)| Ok((name, decode_vector(vector)?)))
+            .map(|(name, vector)| Ok((name, decode_vector(vector, TextRole::Document)?)))
             .collect::<Result<_>>()?,
     };
     Ok(Point {
@@ -55,7 +58,7 @@ pub fn decode_point(point: proto::PointStruct) -> Result<Point> {
 }
 
 #[expect(deprecated, reason = "older clients send `data` instead of `dense`")]
-pub fn decode_vector(vector: proto::Vector) -> Result<Vector> {
+pub fn decode_vector(vector: proto::Vector, role: TextRole) -> Result<Vector> {
     reject_feature(vector.vectors_count.is_some(), MULTI_VECTORS)?;
     match vector.vector {
         None => match vector.indices {
@@ -67,8 +70,18 @@ pub fn decode_vector(vector: proto::Vector) -> Result<Vector> {
             Vector::from_sparse(&sparse.indices, &sparse.values)
         }
         Some(vector::Vector::MultiDense(_)) => Err(build_unsupported_error(MULTI_VECTORS)),
+        Some(vector::Vector::Document(document)) => decode_document(document, role),
         Some(_) => Err(build_unsupported_error(INFERENCE)),
     }
+}
+
+pub fn decode_document(document: proto::Document, role: TextRole) -> Result<Vector> {
+    embed_text(
+        &document.model,
+        decode_object(document.options)?,
+        &document.text,
+        role,
+    )
 }
 
 pub fn decode_payload(fields: HashMap<String, proto::Value>) -> Result<Payload> {

@@ -1,5 +1,6 @@
 //! The JSON forms of the `query` and `order_by` fields.
 
+use liveshard_bm25::TextRole;
 use liveshard_model::{
     ExampleScoring, JsonObject, JsonPath, OrderBy, OrderValue, QueryTarget, VectorInput,
     parse_datetime,
@@ -24,8 +25,6 @@ use crate::{
         build_score_fusion,
     },
 };
-
-const UNSUPPORTED_QUERY_KINDS: &[&str] = &["relevance_feedback", "text"];
 
 #[derive(Deserialize)]
 struct MmrBody {
@@ -124,7 +123,11 @@ fn read_query_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<QueryTarge
             key => targets.extend(read_target(key, &mut object)?),
         }
     }
-    targets.extend(vector_fields.into_vector()?.map(QueryTarget::from_vector));
+    targets.extend(
+        vector_fields
+            .into_vector(TextRole::Query)?
+            .map(QueryTarget::from_vector),
+    );
     match (targets.pop().filter(|_| targets.is_empty()), mmr) {
         (Some(QueryTarget::Nearest(input)), Some(mmr)) => {
             Ok(build_mmr(input, mmr.diversity, mmr.candidates_limit))
@@ -172,7 +175,7 @@ fn read_target<'de, A: MapAccess<'de>>(
             build_formula(expression, JsonObject::new())
         }),
         _ if object.next_value::<Option<IgnoredAny>>()?.is_none() => Ok(None),
-        _ if UNSUPPORTED_QUERY_KINDS.contains(&key) => {
+        "relevance_feedback" => {
             let error = build_unsupported_error(format_args!("`{key}` queries"));
             Err(Error::custom(error))
         }

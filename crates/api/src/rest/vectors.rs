@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use liveshard_model::{NamedVectors, Vector, VectorInput, VectorName};
+use liveshard_bm25::{TextRole, embed_text};
+use liveshard_model::{JsonObject, NamedVectors, Vector, VectorInput, VectorName};
 use serde::{
     Deserialize, Deserializer,
     de::{
@@ -10,6 +11,7 @@ use serde::{
         value::{MapAccessDeserializer, SeqAccessDeserializer},
     },
 };
+use serde_untagged::UntaggedEnumVisitor;
 
 use super::values::{Wire, deserialize_by_shape};
 use crate::errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error};
@@ -59,11 +61,26 @@ pub fn read_vector<'de, A: SeqAccess<'de>>(mut array: A) -> Result<Vector, A::Er
     Ok(components.into())
 }
 
+/// A `text` that is an object is a query of a text index.
+struct DocumentText(String);
+
+impl<'de> Deserialize<'de> for DocumentText {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        UntaggedEnumVisitor::new()
+            .string(|text| Ok(Self(text.into())))
+            .map(|_| Err(Error::custom(build_unsupported_error("`text` queries"))))
+            .deserialize(deserializer)
+    }
+}
+
 /// The fields of the objects that Qdrant accepts instead of a dense vector.
 #[derive(Default)]
 pub struct VectorFields {
     indexes: Option<Vec<u32>>,
     values: Option<Vec<f32>>,
+    text: Option<String>,
+    model: Option<String>,
+    options: Option<JsonObject>,
 }
 
 impl VectorFields {
@@ -76,14 +93,42 @@ impl VectorFields {
         match key {
             "indices" => self.indexes = object.next_value()?,
             "values" => self.values = object.next_value()?,
-            "model" => return Err(Error::custom(build_unsupported_error(INFERENCE))),
+            "model" => self.model = object.next_value()?,
+            "options" => self.options = object.next_value()?,
+            "text" => {
+                self.text = object
+                    .next_value::<Option<DocumentText>>()?
+                    .map(|text| text.0)
+            }
+            "image" | "object" => return Err(Error::custom(build_unsupported_error(INFERENCE))),
             _ => return Ok(false),
         }
         Ok(true)
     }
 
     /// Returns `None` if no field was read.
-    pub fn into_vector<E: Error>(self) -> Result<Option<Vector>, E> {
+    pub fn into_vector<E: Error>(self, role: TextRole) -> Result<Option<Vector>, E> {
+        match (self.text, self.model) {
+            (None, None) => {}
+            (None, _) => return Err(E::missing_field("text")),
+            (_, None) => {
+                return Err(E::custom(format_args!(
+                    "missing field `model` ({})",
+                    build_unsupported_error("`text` queries")
+                )));
+            }
+            _ if self.indexes.is_some() || self.values.is_some() => {
+                return Err(E::custom(
+                    "expected a document or a sparse vector, got fields of both",
+                ));
+            }
+            (Some(text), Some(model)) => {
+                let options = self.options.unwrap_or_default();
+                return embed_text(&model, options, &text, role)
+                    .map(Some)
+                    .map_err(E::custom);
+            }
+        }
         match (self.indexes, self.values) {
             (None, None) => Ok(None),
             (None, _) => Err(E::missing_field("indices")),
@@ -95,22 +140,25 @@ impl VectorFields {
     }
 }
 
-fn read_vector_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<Vector, A::Error> {
+fn read_vector_object<'de, A: MapAccess<'de>>(
+    mut object: A,
+    role: TextRole,
+) -> Result<Vector, A::Error> {
     let mut fields = VectorFields::default();
     while let Some(key) = object.next_key::<String>()? {
         if !fields.read_field(&key, &mut object)? {
             object.next_value::<IgnoredAny>()?;
         }
     }
-    fields.into_vector()?.ok_or_else(|| {
-        Error::custom("expected an array of numbers, got an object without `indices` and `values`")
+    fields.into_vector(role)?.ok_or_else(|| {
+        Error::custom("expected an array of numbers, got an object that is neither a sparse vector nor a document")
     })
 }
 
 deserialize_by_shape! {
-    Wire<Vector>, "an array of numbers or a sparse vector (liveshard does not support server-side inference)",
+    Wire<Vector>, "an array of numbers, a sparse vector or a document (liveshard does not support server-side inference without a vector name)",
     array(array) => read_vector(array).map(Wire),
-    object(object) => read_vector_object(object).map(Wire),
+    object(object) => read_vector_object(object, TextRole::Document).map(Wire),
 }
 
 deserialize_by_shape! {
@@ -137,9 +185,19 @@ deserialize_by_shape! {
     object(object) => BTreeMap::deserialize(MapAccessDeserializer::new(object)).map(VectorColumns),
 }
 
+fn read_query_vector<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Wire<Vector>, D::Error> {
+    match Wire::deserialize(deserializer)? {
+        Wire(VectorInput::Vector(vector)) => Ok(Wire(vector)),
+        Wire(VectorInput::Point(id)) => Err(Error::custom(format_args!(
+            "expected a vector, got the point id {id}"
+        ))),
+    }
+}
+
 #[derive(Deserialize)]
 pub struct NamedVector {
     pub name: VectorName,
+    #[serde(deserialize_with = "read_query_vector")]
     pub vector: Wire<Vector>,
 }
 
@@ -155,6 +213,6 @@ deserialize_by_shape! {
 deserialize_by_shape! {
     Wire<VectorInput>, "a vector or a point id",
     array(array) => Ok(Wire(VectorInput::Vector(read_vector(array)?))),
-    object(object) => Ok(Wire(VectorInput::Vector(read_vector_object(object)?))),
+    object(object) => Ok(Wire(VectorInput::Vector(read_vector_object(object, TextRole::Query)?))),
     id(id) => Wire(VectorInput::Point(id)),
 }

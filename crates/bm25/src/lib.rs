@@ -1,0 +1,156 @@
+//! The sparse vectors of the `qdrant/bm25` model. With the `idf` modifier, the dot product of a
+//! query's and a document's vector is their BM25 score.
+//!
+//! Collections store these vectors, and clients compute them too, so the index of a token must never change.
+
+mod analyzer;
+mod languages;
+mod options;
+
+use std::collections::BTreeMap;
+
+use liveshard_model::{Error, JsonObject, Result, Vector, limits};
+use murmur3_32::Murmur3;
+
+use crate::{analyzer::Analyzer, options::Options};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum TextRole {
+    Document,
+    Query,
+}
+
+/// Fails with `Error::Unsupported` unless `model` names BM25.
+pub fn embed_text(model: &str, options: JsonObject, text: &str, role: TextRole) -> Result<Vector> {
+    if !matches!(&*model.to_lowercase(), "qdrant/bm25" | "bm25") {
+        return Err(Error::Unsupported(format!(
+            "liveshard does not support server-side inference other than `qdrant/bm25`, got the model {model:?}"
+        )));
+    }
+    let options = Options::from_json(options)?;
+    let analyzer = Analyzer::new(&options)?;
+    let (mut frequencies, mut token_count) = (BTreeMap::<u32, f64>::new(), 0.0);
+    for token in analyzer.iterate_tokens(text) {
+        let index = Murmur3::hash(0, token).cast_signed().unsigned_abs();
+        *frequencies.entry(index).or_default() += 1.0;
+        limits::SPARSE_ELEMENT_COUNT.check_value(frequencies.len())?;
+        token_count += 1.0;
+    }
+    let Options { k, b, avg_len, .. } = options;
+    let length_factor = 1.0 - b + b * token_count / avg_len;
+    let elements = frequencies
+        .into_iter()
+        .map(|(index, frequency)| match role {
+            TextRole::Query => (index, 1.0),
+            TextRole::Document => (
+                index,
+                (frequency * (k + 1.0) / (frequency + k * length_factor)) as f32,
+            ),
+        });
+    Ok(Vector::from_sorted_elements(&Vec::from_iter(elements)))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn embed_with_options(options: Value, text: &str, role: TextRole) -> Result<Vector> {
+        embed_text(
+            "Qdrant/bm25",
+            options.as_object().unwrap().clone(),
+            text,
+            role,
+        )
+    }
+
+    #[test]
+    fn document_has_the_hashes_of_its_stems_and_saturated_frequencies() {
+        // 613,153,351 is the MurmurHash3 of "hello", and 4,138,058,784 = 2^32 - 156,908,512 that of "foo".
+        let vector = embed_with_options(
+            json!({"avg_len": 3}),
+            "The foos, Hello FOO!",
+            TextRole::Document,
+        );
+        assert_eq!(
+            vector,
+            Vector::from_sparse(&[613_153_351, 156_908_512], &[1.0, 1.375])
+        );
+    }
+
+    #[test]
+    fn options_select_the_tokens() {
+        let verbatim = json!({"language": "none", "lowercase": false, "tokenizer": "whitespace"});
+        for (options, text, expected_tokens) in [
+            (
+                json!({}),
+                "She's running to the shoe-shops",
+                "run shoe shop",
+            ),
+            (
+                json!({"language": "de", "stemmer": null}),
+                "die Häuser",
+                "haus",
+            ),
+            (
+                json!({"stemmer": {"type": "none"}, "stopwords": {}}),
+                "the shops",
+                "the shops",
+            ),
+            (
+                json!({"stemmer": {"type": "snowball", "language": "spanish"}}),
+                "the gatos",
+                "gat",
+            ),
+            (
+                json!({"stopwords": {"languages": ["french"], "custom": ["Red"]}}),
+                "le red the",
+                "the",
+            ),
+            (
+                json!({"ascii_folding": true, "language": "none"}),
+                "Ação Straße мир",
+                "acao strasse мир",
+            ),
+            (
+                json!({"min_token_len": 3, "max_token_len": 4}),
+                "ox cats zebra",
+                "cat",
+            ),
+            (
+                json!({"tokenizer": "whitespace", "lowercase": false}),
+                "The A-1",
+                "The A-1",
+            ),
+        ] {
+            let expected =
+                embed_with_options(verbatim.clone(), expected_tokens, TextRole::Query).unwrap();
+            assert_eq!(
+                embed_with_options(options, text, TextRole::Query),
+                Ok(expected),
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn invalid_options_are_named() {
+        for (options, expected_text) in [
+            (json!({"b": 1.5}), "`b`"),
+            (json!({"k": -1}), "`k`"),
+            (json!({"avg_len": 0}), "`avg_len`"),
+            (json!({"lowercase": 1}), "lowercase"),
+            (json!({"language": "englsh"}), "englsh"),
+            (json!({"stopwords": "armenian"}), "stop words"),
+            (
+                json!({"stemmer": {"type": "snowball", "language": "hebrew"}}),
+                "stemmer",
+            ),
+            (json!({"tokenizer": "multilingual"}), "`tokenizer`"),
+        ] {
+            let error = embed_with_options(options, "text", TextRole::Query).unwrap_err();
+            assert!(error.to_string().contains(expected_text), "{error}");
+        }
+    }
+}
