@@ -15,13 +15,13 @@ const VECTOR_COUNT: usize = 700_000;
 const TRAINED_COUNT: usize = 30_000;
 const DIMENSION: usize = 32;
 
-/// Returns clusters with the relative radius `spread`, and queries between them.
-fn generate_distant_queries(spread: f32) -> Dataset {
+/// Returns clusters, with queries between them.
+fn generate_distant_queries() -> Dataset {
     let category = Category {
         vector_count: VECTOR_COUNT / 2,
         cluster_count: 400,
         rank: DIMENSION,
-        spread,
+        spread: 0.5,
     };
     let scenario = Scenario {
         seed: 1,
@@ -41,7 +41,7 @@ fn generate_distant_queries(spread: f32) -> Dataset {
 
 #[test]
 fn distant_queries_keep_their_recall_without_a_scan_of_all_codes() {
-    let fixture = Fixture::new(generate_distant_queries(0.5), TRAINED_COUNT);
+    let fixture = Fixture::new(generate_distant_queries(), TRAINED_COUNT);
     fixture.assert_default_recall(&fixture.all_ids, 10);
 
     let row_sets = fixture.index.to_row_sets(&fixture.all_ids);
@@ -64,7 +64,7 @@ fn distant_queries_keep_their_recall_without_a_scan_of_all_codes() {
 
 #[test]
 fn budget_grows_until_the_limit_is_met_and_beyond_lists_without_matches() {
-    let mut fixture = Fixture::new(generate_distant_queries(0.5), TRAINED_COUNT);
+    let mut fixture = Fixture::new(generate_distant_queries(), TRAINED_COUNT);
     fixture.dataset.queries.truncate(1);
     // `search_queries` asserts that the limit is met.
     fixture.search_queries(&fixture.all_ids, 400_000, SearchEffort::Default);
@@ -88,16 +88,10 @@ fn budget_grows_for_vectors_without_structure() {
 
 #[test]
 fn spent_budget_gives_the_same_results_on_each_replica() {
-    let mut dataset = generate_dataset(
-        Distribution::Uniform,
-        Distance::Euclid,
-        VECTOR_COUNT,
-        DIMENSION,
-    );
-    dataset.queries = generate_vectors(Distribution::Unnormalized, 40, DIMENSION, 1);
+    let dataset = generate_distant_queries();
     let codebook = train_on_prefix(&dataset, TRAINED_COUNT);
     let vectors = encode_vectors(&dataset, &codebook);
-    let deleted_count = VECTOR_COUNT / 3;
+    let deleted_count = VECTOR_COUNT / 4;
     let [expected, actual] = [
         Replica::new(&vectors[..VECTOR_COUNT - deleted_count], 0, 1),
         Replica::new(&vectors, deleted_count, 5),
