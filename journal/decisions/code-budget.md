@@ -26,12 +26,12 @@ rows, so replicas agree, pages are stable, and no client changes the cost of ano
 | Option | Result |
 | --- | --- |
 | Steps 1 and 2 alone | Real noise queries still took 450 ms. Their 1-bit intervals overlap, and most time went to pruning the pool. The late ratio never fell, presumably because distant lists have the largest errors. |
-| Step 4 | 450 ms became 25 to 30. A scan of 300,000 uniform matches fell from 146 to 20 ms. |
+| Step 4 | 450 ms became 25 to 30. A search of 300,000 uniform matches fell from 146 to 20 ms. |
 | A strict budget, without step 2 | Recall 0.985 for real noise, but 0.84 for unrelated queries and 0.88 under drift, among 5,000,000 points. |
 | Step 2 with 3, 2 or 1 late rows | Unrelated queries: 0.94, 0.97 and 0.99, in 91, 120 and 155 ms. |
-| Without step 3 | With a fiftieth of the budget, 7 random collections of the tests that ran had a kind of query below 0.95, down to 0.63. The worst had an untrained topic, whose rows lie in arbitrary lists. |
+| Without step 3 | With a fiftieth of the budget, 8 collections of the recall tests had a kind of query below 0.95, down to 0.63. The worst had an untrained topic, whose rows lie in arbitrary lists. |
 | Instead of step 3, require a larger gap between the probed centroids | It repaired two of them. The worst kept 0.63. |
-| Step 3 | The failing queries had distance ratios of 9 to 500,000, and real ones at most 2.8. All 12 repeated seeds passed, and so did seeds 3000 to 3019, which chose no constant. |
+| Step 3 | Sampled distant queries of those had distance ratios of 9 to 500,000, and real ones at most 2.8. Seven of the 8 then passed (one with 0.945 was not repeated), and so did seeds 3000 to 3019, which chose no constant. |
 | Count the distortion of long vectors in step 3 | Dot products with log-normal lengths scanned everything, although length lists hold those rows. |
 | Start over as soon as convergence is predicted to exceed the budget | The p99 of ordinary queries among 5,000,000 points doubled. Only an oversized pool now ends convergence. |
 

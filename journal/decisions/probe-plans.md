@@ -29,5 +29,5 @@ list, copied the live rows after one deletion, and used a bitset of the shard fo
 | Entries are tested against the shared set of live rows | One deletion among 5,000,000 points added 340 to 380 µs to the median, and now adds about 320. The test per entry dominates at this size. A prototype measured the copy at 0.8 ms for 62,000,000 points. |
 | A thread reuses its table of probes, and clears only the probed lists | Not measured. It avoids filling 4 MB per search at a million lists. |
 
-**Not built.** Filter columns in list order. A filter of about 0.05% to 2% therefore still fills a bitset of the shard, since
+**Not built.** Filter columns in list order. A filter with more matches therefore still fills a bitset of the shard wherever
 testing rows lazily costs more. Testing only the best rows for deletion would let deleted rows shift the median probe and the budget.
