@@ -35,6 +35,8 @@ spec:
   serviceName: liveshard-peers
   # Readiness needs a majority, so an ordered restart of the whole cluster would never finish.
   podManagementPolicy: Parallel
+  # A rolling update ignores the disruption budget, and restarts a pod of every StatefulSet at once.
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: liveshard } }
   template:
     metadata: { labels: { app: liveshard } }
@@ -75,6 +77,8 @@ spec:
             failureThreshold: 12
           resources:
             requests: { cpu: "2", memory: 8Gi }
+            # Without a limit, the node sizes its budgets from the memory of the whole host.
+            limits: { memory: 8Gi }
           volumeMounts:
             - { name: data, mountPath: /var/lib/liveshard }
   volumeClaimTemplates:
