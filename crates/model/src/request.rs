@@ -31,6 +31,17 @@ pub enum WriteRequest {
     Batch(Vec<WriteRequest>),
 }
 
+impl WriteRequest {
+    /// Counts the operations with a `PointSelector::Filter`.
+    pub fn count_filtered_operations(&self) -> usize {
+        match self {
+            Self::Change { selector, .. } => matches!(selector, PointSelector::Filter(_)).into(),
+            Self::Batch(operations) => operations.iter().map(Self::count_filtered_operations).sum(),
+            Self::Upsert(_) | Self::ConditionalUpsert { .. } | Self::UpdateVectors { .. } => 0,
+        }
+    }
+}
+
 /// Evaluated atomically with the write, against the state before the operation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UpsertCondition {

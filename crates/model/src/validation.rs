@@ -133,17 +133,10 @@ impl CollectionConfig {
             }
             WriteRequest::Batch(operations) => {
                 limits::BATCH_OPERATION_COUNT.check_value(operations.len())?;
-                let filtered_operations = operations.iter().filter(|operation| {
-                    matches!(
-                        operation,
-                        WriteRequest::Change {
-                            selector: PointSelector::Filter(_),
-                            ..
-                        }
-                    )
-                });
-                limits::BATCH_FILTER_COUNT
-                    .check_value(filtered_operations.count() * self.shard_count as usize)?;
+                let filter_count: usize = (operations.iter())
+                    .map(WriteRequest::count_filtered_operations)
+                    .sum();
+                limits::BATCH_FILTER_COUNT.check_value(filter_count * self.shard_count as usize)?;
                 operations
                     .iter_mut()
                     .try_for_each(|operation| self.prepare_write(operation))

@@ -1,4 +1,4 @@
-//! Refuses client requests while they arrive faster than the cluster completes them.
+//! Refuses reads and writes by filter while they arrive faster than the cluster completes them.
 //!
 //! The evidence of overload is a growing backlog while most requests succeed, but slowly. A failover
 //! never looks like that: the requests that it holds do not complete, the others are fast, and

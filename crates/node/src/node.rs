@@ -44,7 +44,8 @@ pub struct Node {
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,
     read_admission: ReadAdmission,
-    pub(crate) write_admission: AdmissionController,
+    /// A write by filter searches for its points before it reaches the queue of any shard.
+    pub(crate) filtered_write_admission: Arc<AdmissionController>,
 }
 
 impl Node {
@@ -55,7 +56,7 @@ impl Node {
             phase: Mutex::new(Phase::Starting(JOINING_REASON)),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
             read_admission: ReadAdmission::default(),
-            write_admission: AdmissionController::default(),
+            filtered_write_admission: Arc::default(),
         })
     }
 
@@ -140,15 +141,6 @@ impl Node {
     /// `None` until the node has joined its cluster and recovered its WAL.
     pub fn get_storage(&self) -> Option<&StorageContext> {
         Some(&self.components.get()?.storage)
-    }
-
-    /// Whether a transfer delays the writes of the collection `name`.
-    pub(crate) fn has_write_limit(&self, name: &str) -> bool {
-        self.components.get().is_some_and(|components| {
-            let limits = components.reconciler.get_write_limits();
-            (components.cluster.load_map().resolve_name(name))
-                .is_some_and(|collection| limits.is_collection_limited(collection.id))
-        })
     }
 
     /// Tells the other nodes which fraction of its cores this process has recently used.

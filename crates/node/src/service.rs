@@ -26,16 +26,16 @@ impl Node {
         request: WriteRequest,
         token: Option<MigrationToken>,
     ) -> Result<u64> {
-        let is_delayed = self.has_write_limit(name);
-        let name = name.to_owned();
-        let write = self.run_to_completion(|components| async move {
-            write_points(&components.writer, &name, request, token).await
-        });
-        if is_delayed {
-            // The admission would take the intended latency for an overload, and refuse writes.
-            return write.await;
-        }
-        self.write_admission.run_request(write).await
+        let (name, admission) = (name.to_owned(), self.filtered_write_admission.clone());
+        self.run_to_completion(|components| async move {
+            let is_filtered = request.count_filtered_operations() > 0;
+            let write = write_points(&components.writer, &name, request, token);
+            match is_filtered {
+                true => admission.run_request(write).await,
+                false => write.await,
+            }
+        })
+        .await
     }
 }
 

@@ -164,13 +164,14 @@ pub(crate) async fn start_components(
         reconciler.clone(),
     );
     let executor = QueryExecutor::start(reader.clone(), storage.clone());
-    let proposal_server = ProposalServer::new(
+    let proposal_server = ProposalServer::start(
         runtime.clone(),
+        transport.clone(),
         cluster.clone(),
         storage.clone(),
         reconciler.clone(),
     );
-    let proposer = Proposer::start(
+    let proposer = Proposer::new(
         runtime.clone(),
         transport.clone(),
         cluster.clone(),

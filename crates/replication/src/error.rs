@@ -59,8 +59,8 @@ pub enum OverloadCause {
     Unspecified,
     #[error(transparent)]
     Wal(WalOverload),
-    #[error("the leader's flushes freed no write buffer within {timeout:?}")]
-    FlushBacklog { timeout: Duration },
+    #[error("the write waited for {timeout:?} behind earlier writes or their flushes")]
+    QueueTimeout { timeout: Duration },
     #[error(
         "the write needs {required_bytes} bytes of disk space, but other operations leave only \
          {available_bytes}"

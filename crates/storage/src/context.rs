@@ -76,6 +76,11 @@ impl StorageContext {
         self.memtable_budget.get_used_bytes()
     }
 
+    /// Whether writes must wait for flushes. False if those lack disk space, and may not end.
+    pub fn has_flush_backlog(&self) -> bool {
+        self.memtable_budget.exceeds_admission_limit(0) && self.get_space_level() < SpaceLevel::Low
+    }
+
     pub fn get_space_level(&self) -> SpaceLevel {
         *self.space_level.lock()
     }

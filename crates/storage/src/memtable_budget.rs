@@ -31,6 +31,13 @@ impl MemtableBudget {
         self.used_bytes.load(Relaxed)
     }
 
+    /// Whether `byte_count` more bytes would leave less than a quarter of `limit_bytes` to the
+    /// entries that leaders on other nodes have already admitted.
+    pub fn exceeds_admission_limit(&self, byte_count: u64) -> bool {
+        self.get_used_bytes() + self.admitted_bytes.load(Relaxed) + byte_count
+            > self.limit_bytes / 4 * 3
+    }
+
     /// A step that ends above this starts a flush, unless its replica is within its share.
     fn get_flush_threshold_bytes(&self) -> u64 {
         self.limit_bytes * 5 / 4
@@ -101,12 +108,11 @@ impl MemtableUsage {
         }
     }
 
-    /// Returns `None` if a write of `byte_count` bytes would meet `MemoryPressure::Stall`, and a flush
+    /// Returns `None` if a write of `byte_count` bytes would exceed the admission limit, and a flush
     /// or another write of this replica will lower its usage.
     pub fn try_admit_write(&self, byte_count: u64) -> Option<WriteAdmission> {
         let (budget, admitted_bytes) = (&self.budget, self.admitted_bytes.load(Relaxed));
-        let total_bytes = budget.get_used_bytes() + budget.admitted_bytes.load(Relaxed);
-        if total_bytes + byte_count > budget.limit_bytes
+        if budget.exceeds_admission_limit(byte_count)
             && self.used_bytes + admitted_bytes > self.get_share_bytes()
         {
             return None;

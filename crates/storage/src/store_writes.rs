@@ -222,8 +222,8 @@ impl ReplicaStore {
         self.replica.state.lock().view.clone()
     }
 
-    /// Returns `None` while a write of `byte_count` bytes would wait for a flush after its commit,
-    /// which would block the shard's reads.
+    /// Returns `None` while a write of `byte_count` bytes might wait for a flush after its commit,
+    /// which would block the shard's reads. A flush is then running.
     pub fn try_admit_write(&self, byte_count: u64) -> Option<WriteAdmission> {
         let mut state = self.replica.state.lock();
         let admission = state.memtable_usage.try_admit_write(byte_count);
@@ -231,6 +231,11 @@ impl ReplicaStore {
             self.start_flush(&mut state);
         }
         admission
+    }
+
+    /// Whether this replica would admit no write.
+    pub fn has_flush_backlog(&self) -> bool {
+        self.try_admit_write(0).is_none()
     }
 
     /// Does nothing while a flush is pending.

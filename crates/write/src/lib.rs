@@ -2,15 +2,18 @@
 
 mod coordinator;
 mod filtered;
-mod flush_pressure;
+mod leader_admission;
 mod limit_check;
 mod map_fences;
 mod migration_lock;
+mod overload_notices;
 mod planning;
+mod pressure_reports;
 mod proposal;
 mod rebind;
 mod requests;
 mod serving;
+mod shard_queue;
 mod shard_writer;
 mod space_admission;
 mod steps;

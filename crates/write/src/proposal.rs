@@ -8,7 +8,6 @@ use liveshard_replica::{ShardCommand, ShardResponse};
 use liveshard_replication::{ProposeError, Replication};
 use liveshard_routing::{
     CollectionError, CollectionResult, ResolvedCollection, ShardBackoff, get_placement,
-    register_handler,
 };
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::Shard;
@@ -17,9 +16,7 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::serving::{
-    Proposal, ProposalFailure, ProposalResult, ProposalServer, propose_locally, serve_proposal,
-};
+use crate::serving::{Proposal, ProposalFailure, ProposalResult, ProposalServer, propose_locally};
 
 /// A failed leader ends an attempt much sooner. This allows for a large write on a slow disk.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -33,14 +30,13 @@ pub struct Proposer {
     pub(crate) cluster: Cluster,
     replication: Replication,
     reconciler: Reconciler,
-    server: Arc<ProposalServer>,
+    pub(crate) server: Arc<ProposalServer>,
     /// The node that last accepted a proposal for each shard.
     leader_hints: Mutex<BTreeMap<GlobalShardId, NodeId>>,
 }
 
 impl Proposer {
-    /// Registers `server` as the handler of other nodes' proposals.
-    pub fn start(
+    pub fn new(
         runtime: Runtime,
         transport: Transport,
         cluster: Cluster,
@@ -48,7 +44,6 @@ impl Proposer {
         reconciler: Reconciler,
         server: Arc<ProposalServer>,
     ) -> Arc<Self> {
-        register_handler(&transport, &server, serve_proposal);
         Arc::new(Self {
             leader_hints: Mutex::default(),
             runtime,
@@ -194,7 +189,7 @@ async fn send_proposal(
 ) -> ProposalResult {
     let attempt = async {
         if node_id == proposer.cluster.get_node_id() {
-            propose_locally(&proposer.server, proposal).await
+            propose_locally(&proposer.server, node_id, proposal).await
         } else {
             proposer.transport.call(node_id, proposal).await?
         }

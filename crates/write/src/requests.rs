@@ -59,6 +59,8 @@ pub async fn write_points(
         };
         let error = match plan {
             Ok(mut work) => {
+                let overloaded_shards = &coordinator.proposer.server.overloaded_shards;
+                overloaded_shards.check_write(&resolved.collection, |id| work.has_growth(id))?;
                 match execute_work(coordinator, &resolved, &mut work, &max_index).await? {
                     None => return Ok(max_index.load(Relaxed)),
                     Some(version) if max_index.load(Relaxed) > 0 => break (work, version),

@@ -1,20 +1,27 @@
 //! The shard leader's side of a write.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
-use liveshard_model::GlobalShardId;
+use liveshard_model::{GlobalShardId, NodeId};
 use liveshard_replica::ShardResponse;
 use liveshard_replication::{ProposeError, RequestId};
 use liveshard_routing::{get_local_replica, may_be_replaced};
 use liveshard_runtime::Runtime;
 use liveshard_storage::StorageContext;
 use liveshard_transfer::Reconciler;
-use liveshard_transport::{Rpc, RpcError, TrafficClass};
+use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{flush_pressure::wait_for_admission, space_admission::reserve_write_space};
+use crate::{
+    leader_admission::wait_for_admission,
+    overload_notices::OverloadedShards,
+    pressure_reports::{PeerPressures, send_pressure_reports},
+    shard_queue::ShardQueue,
+    space_admission::reserve_write_space,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Proposal {
@@ -73,37 +80,65 @@ impl ProposalFailure {
 
 /// Admits and commits the proposals to the shards that this node leads.
 pub struct ProposalServer {
-    runtime: Runtime,
-    cluster: Cluster,
-    storage: Arc<StorageContext>,
-    reconciler: Reconciler,
+    pub(crate) runtime: Runtime,
+    pub(crate) transport: Transport,
+    pub(crate) cluster: Cluster,
+    pub(crate) storage: Arc<StorageContext>,
+    pub(crate) reconciler: Reconciler,
+    queues: Mutex<BTreeMap<GlobalShardId, Arc<ShardQueue>>>,
+    pub(crate) peer_pressures: PeerPressures,
+    pub(crate) overloaded_shards: OverloadedShards,
 }
 
 impl ProposalServer {
-    pub fn new(
+    /// Registers the peer handlers.
+    pub fn start(
         runtime: Runtime,
+        transport: Transport,
         cluster: Cluster,
         storage: Arc<StorageContext>,
         reconciler: Reconciler,
     ) -> Arc<Self> {
-        Arc::new(Self {
-            runtime,
+        let server = Arc::new(Self {
+            runtime: runtime.clone(),
+            transport: transport.clone(),
             cluster,
             storage,
             reconciler,
-        })
+            queues: Mutex::default(),
+            peer_pressures: PeerPressures::default(),
+            overloaded_shards: OverloadedShards::default(),
+        });
+        let receiver = server.clone();
+        transport.register_handler(move |coordinator_id, proposal: Proposal| {
+            let server = receiver.clone();
+            async move { propose_locally(&server, coordinator_id, &proposal).await }
+        });
+        let receiver = server.clone();
+        transport.register_message_handler(move |node_id, report| {
+            receiver.peer_pressures.record_report(node_id, report);
+        });
+        let receiver = server.clone();
+        transport.register_message_handler(move |_, notice| {
+            receiver.overloaded_shards.record_notice(notice);
+        });
+        (runtime.spawn_task(send_pressure_reports(server.clone()))).detach();
+        server
     }
-}
 
-pub(crate) async fn serve_proposal(
-    server: Arc<ProposalServer>,
-    proposal: Proposal,
-) -> ProposalResult {
-    propose_locally(&server, &proposal).await
+    fn get_queue(&self, global_shard_id: GlobalShardId) -> Arc<ShardQueue> {
+        let mut queues = self.queues.lock();
+        if !queues.contains_key(&global_shard_id) {
+            let table = self.reconciler.load_table();
+            queues.retain(|key, _| table.contains_key(key));
+        }
+        queues.entry(global_shard_id).or_default().clone()
+    }
 }
 
 pub(crate) async fn propose_locally(
     server: &ProposalServer,
+    coordinator_id: NodeId,
     proposal: &Proposal,
 ) -> ProposalResult {
     let replica = get_local_replica(&server.reconciler, proposal.global_shard_id)
@@ -120,8 +155,12 @@ pub(crate) async fn propose_locally(
             () = limits.delay_write(global_shard_id, proposal.command.len()) => {}
         }
     }
-    let _admission = match proposal.is_growth {
-        true => wait_for_admission(&server.storage, &replica, proposal.command.len()).await?,
+    let queue = server.get_queue(global_shard_id);
+    let admission = match proposal.is_growth {
+        true => {
+            let byte_count = proposal.command.len();
+            Some(wait_for_admission(server, &replica, &queue, coordinator_id, byte_count).await?)
+        }
         false => None,
     };
     // Two replicas of a shard can both be on the minority side of a split (G7).
@@ -147,6 +186,9 @@ pub(crate) async fn propose_locally(
             proposal.is_growth,
         )
         .await?;
+    if let Some((slot, _memtable_admission)) = admission {
+        slot.complete_write();
+    }
     if may_be_replaced(&server.cluster, &replica).await {
         return Err(ProposalFailure::NotOpen);
     }

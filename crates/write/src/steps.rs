@@ -28,6 +28,14 @@ pub(crate) fn is_atomic(work: &PendingWork) -> bool {
 }
 
 impl PendingWork {
+    /// Whether a step on `shard_id` does more than delete.
+    pub fn has_growth(&self, shard_id: ShardId) -> bool {
+        (self.steps.get(&shard_id).into_iter().flatten()).any(|step| match step {
+            Step::Write(write) => !write.is_deletion(),
+            Step::Filtered(write) => !write.is_deletion(),
+        })
+    }
+
     pub fn has_outdated_filter(&self, resolved: &ResolvedCollection) -> bool {
         (self.bound_schema.as_ref())
             .is_some_and(|schema| *schema != resolved.collection.config.payload_schema)

@@ -1,0 +1,84 @@
+//! Delays a growing write on its shard's leader until a quorum can apply it at once. See
+//! `journal/decisions/write-queue.md`.
+
+use std::time::Duration;
+
+use liveshard_model::{ClusterVersion, NodeId, SpaceLevel};
+use liveshard_replica::ShardReplica;
+use liveshard_replication::{OverloadCause, ProposeError};
+use liveshard_storage::WriteAdmission;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    ProposalServer,
+    overload_notices::OverloadNotice,
+    shard_queue::{ShardQueue, WindowSlot},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// If only the leader's flushes have lagged for this long, a follower is the better leader.
+const HANDOVER_DELAY: Duration = Duration::from_secs(1);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Passes a command of `byte_count` bytes from `coordinator_id` through the `queue` of `replica`.
+/// The caller holds the result until the command is applied.
+pub(crate) async fn wait_for_admission<'a>(
+    server: &ProposalServer,
+    replica: &ShardReplica,
+    queue: &'a ShardQueue,
+    coordinator_id: NodeId,
+    byte_count: usize,
+) -> Result<(WindowSlot<'a>, Option<WriteAdmission>), ProposeError> {
+    let entry = queue.enqueue_write();
+    if let Some(refusal_duration) = queue.estimate_excess_wait() {
+        let notice = OverloadNotice {
+            global_shard_id: replica.get_key(),
+            refusal_duration,
+        };
+        if coordinator_id == server.cluster.get_node_id() {
+            server.overloaded_shards.record_notice(notice);
+        } else if server.runtime.get_cluster_version() >= ClusterVersion::V4 {
+            server.transport.send_message(coordinator_id, &notice);
+        }
+    }
+    let wait_for_leadership_loss = async {
+        let mut statuses = replica.get_group().subscribe_status();
+        let status = statuses.wait_for(|status| !status.is_leader || status.is_stopped);
+        Some(status.await.ok()?.leader?.node_id)
+    };
+    let memtable_admission = wait_for_memtables(server, replica, byte_count);
+    tokio::select! {
+        biased;
+        admission = entry.wait_for_slot(byte_count, memtable_admission) => Ok(admission),
+        leader = wait_for_leadership_loss => Err(ProposeError::NotLeader { leader }),
+        () = sleep(ADMISSION_TIMEOUT) => Err(ProposeError::Overloaded(OverloadCause::QueueTimeout {
+            timeout: ADMISSION_TIMEOUT,
+        })),
+    }
+}
+
+/// Returns `None` if flushes lack disk space, in which case the group decides.
+async fn wait_for_memtables(
+    server: &ProposalServer,
+    replica: &ShardReplica,
+    byte_count: usize,
+) -> Option<WriteAdmission> {
+    let (group, mut lag_start_time) = (replica.get_group(), None);
+    loop {
+        let configuration = group.get_status().effective_configuration;
+        let is_lagging =
+            |node_id| (server.peer_pressures).has_flush_backlog(node_id, replica.get_key());
+        if configuration.is_quorum(|voter| !is_lagging(voter.node_id)) {
+            let admission = replica.get_store().try_admit_write(byte_count as u64);
+            if admission.is_some() || server.storage.get_space_level() >= SpaceLevel::Low {
+                return admission;
+            }
+        }
+        if (configuration.list_voters()).any(|voter| is_lagging(voter.node_id)) {
+            lag_start_time = None;
+        } else if lag_start_time.get_or_insert_with(Instant::now).elapsed() >= HANDOVER_DELAY {
+            group.report_stall();
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,90 @@
+//! Tells shard leaders which of their followers lack memory for further writes, because a follower
+//! must apply whatever its leader commits. See `journal/decisions/write-queue.md`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use liveshard_model::{ClusterVersion, GlobalShardId, NodeId};
+use liveshard_transport::{Message, TrafficClass};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::ProposalServer;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A report outlasts no failed follower by more than this.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Replaces the sender's previous report. Needs cluster version 4.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PressureReport {
+    /// The shards for which `ReplicaStore::has_flush_backlog` holds.
+    flush_backlogs: BTreeSet<GlobalShardId>,
+}
+
+impl Message for PressureReport {
+    const NAME: &'static str = "write.pressure_report";
+    const CLASS: TrafficClass = TrafficClass::Control;
+}
+
+/// The latest report of each peer, and the time of its arrival.
+#[derive(Default)]
+pub(crate) struct PeerPressures(Mutex<BTreeMap<NodeId, (PressureReport, Instant)>>);
+
+impl PeerPressures {
+    pub fn record_report(&self, node_id: NodeId, report: PressureReport) {
+        self.0.lock().insert(node_id, (report, Instant::now()));
+    }
+
+    pub fn has_flush_backlog(&self, node_id: NodeId, global_shard_id: GlobalShardId) -> bool {
+        self.matches_report(node_id, |report| {
+            report.flush_backlogs.contains(&global_shard_id)
+        })
+    }
+
+    fn matches_report(&self, node_id: NodeId, predicate: impl Fn(&PressureReport) -> bool) -> bool {
+        (self.0.lock().get(&node_id))
+            .is_some_and(|(report, time)| time.elapsed() < REPORT_TIMEOUT && predicate(report))
+    }
+}
+
+/// Sends nothing while this node has no pressure.
+pub(crate) async fn send_pressure_reports(server: Arc<ProposalServer>) {
+    let mut recipient_ids = Vec::new();
+    loop {
+        sleep(REPORT_INTERVAL).await;
+        let mut reports = create_reports(&server);
+        let previous_ids = std::mem::replace(&mut recipient_ids, reports.keys().copied().collect());
+        for node_id in previous_ids {
+            reports.entry(node_id).or_default();
+        }
+        for (node_id, report) in reports {
+            server.transport.send_message(node_id, &report);
+        }
+    }
+}
+
+/// Addresses all voters, so that a new leader already has the reports.
+fn create_reports(server: &ProposalServer) -> BTreeMap<NodeId, PressureReport> {
+    let mut reports = BTreeMap::<_, PressureReport>::new();
+    if server.runtime.get_cluster_version() < ClusterVersion::V4
+        || !server.storage.has_flush_backlog()
+    {
+        return reports;
+    }
+    for (&global_shard_id, replica) in server.reconciler.load_table().iter() {
+        if replica.get_store().has_flush_backlog() {
+            let configuration = replica.get_group().get_status().effective_configuration;
+            for voter in configuration.list_voters() {
+                let report = reports.entry(voter.node_id).or_default();
+                report.flush_backlogs.insert(global_shard_id);
+            }
+        }
+    }
+    reports.remove(&server.cluster.get_node_id());
+    reports
+}

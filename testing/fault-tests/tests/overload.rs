@@ -1,0 +1,249 @@
+//! Write floods on slow disks. See `journal/decisions/write-queue.md`.
+
+use futures::future::{join, join_all};
+use liveshard_fault_tests::{Host, TestCluster, create_collection_request, create_point};
+use liveshard_model::*;
+use liveshard_simulator::{Simulation, run_simulation};
+use liveshard_storage::StorageOptions;
+use tokio::time::{Duration, Instant, sleep, sleep_until, timeout};
+
+const NAME: &str = "products";
+const DISK_BYTES_PER_SECOND: u64 = 2 << 20;
+const POINT_COUNT: u64 = 2_000;
+const PAYLOAD_BYTES: usize = 2_000;
+const BATCH_POINT_COUNT: usize = 12;
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_READ_LATENCY: Duration = Duration::from_secs(2);
+const MAX_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
+
+struct Response {
+    send_time: Duration,
+    latency: Duration,
+    /// `None` if the client has disconnected after `CLIENT_TIMEOUT`.
+    result: Option<Result<u64>>,
+}
+
+impl Response {
+    fn is_success(&self) -> bool {
+        matches!(self.result, Some(Ok(_)))
+    }
+}
+
+async fn start_cluster(simulation: &Simulation, shard_count: u32) -> TestCluster {
+    let cluster = TestCluster::start_with_options(simulation, 3, |options| {
+        options.storage = StorageOptions {
+            min_record_file_bytes: 256 << 10,
+            memtable_budget_bytes: 8 << 20,
+            checkpoint_interval_bytes: 4 << 20,
+            ..StorageOptions::default()
+        };
+        options.wal.min_file_bytes = 256 << 10;
+        options.wal.max_file_bytes = 1 << 20;
+        options.wal.target_total_bytes = 64 << 20;
+        options.replication.voter_retention_bytes = 64 << 20;
+    })
+    .await;
+    let request = create_collection_request(shard_count, 3);
+    (cluster.get_host(0))
+        .run_request(async |node| node.create_collection(NAME, request).await)
+        .await
+        .unwrap();
+    cluster.wait_for_convergence().await;
+    for host in cluster.list_hosts() {
+        (host.machine.get_disk()).set_bandwidth(Some(DISK_BYTES_PER_SECOND));
+    }
+    cluster
+}
+
+async fn upsert_batch(cluster: &TestCluster, host: &Host, point_count: usize) -> Result<u64> {
+    let object = JsonObject::from_iter([("text".into(), "x".repeat(PAYLOAD_BYTES).into())]);
+    let points = (0..point_count).map(|_| Point {
+        payload: Payload::from_object(&object),
+        ..create_point(cluster.simulation.generate_in_range(0..POINT_COUNT), 0)
+    });
+    let request = WriteRequest::Upsert(points.collect());
+    host.run_request(async |node| node.write_points(NAME, request).await)
+        .await
+}
+
+/// Sends `rate` requests per second to the running hosts, in an open loop and without retries.
+async fn send_load(
+    cluster: &TestCluster,
+    rate: f64,
+    duration_seconds: u64,
+    send_request: impl AsyncFn(&Host) -> Result<u64>,
+) -> Vec<Response> {
+    let start_time = Instant::now();
+    let request_count = (rate * duration_seconds as f64) as usize;
+    let requests = (0..request_count).map(async |index| {
+        let send_time = Duration::from_secs_f64(index as f64 / rate);
+        sleep_until(start_time + send_time).await;
+        let result = timeout(CLIENT_TIMEOUT, send_request(&cluster.choose_host())).await;
+        Response {
+            send_time,
+            latency: start_time.elapsed() - send_time,
+            result: result.ok(),
+        }
+    });
+    join_all(requests).await
+}
+
+async fn send_writes(cluster: &TestCluster, rate: f64, duration_seconds: u64) -> Vec<Response> {
+    let send_write = async |host: &Host| upsert_batch(cluster, host, BATCH_POINT_COUNT).await;
+    send_load(cluster, rate, duration_seconds, send_write).await
+}
+
+async fn assert_fast_reads(cluster: &TestCluster, duration_seconds: u64) {
+    let count_points = async |host: &Host| {
+        host.run_request(async |node| node.count_points(NAME, Filter::default()).await)
+            .await
+    };
+    for response in send_load(cluster, 10.0, duration_seconds, count_points).await {
+        assert!(
+            response.is_success() && response.latency < MAX_READ_LATENCY,
+            "the read at {:?} got {:?} after {:?}",
+            response.send_time,
+            response.result,
+            response.latency
+        );
+    }
+}
+
+/// Returns the points per second of `worker_count` closed loops, whose writes must all succeed.
+async fn run_bulk_load(
+    cluster: &TestCluster,
+    worker_count: usize,
+    batch_point_count: usize,
+    duration_seconds: u64,
+) -> f64 {
+    let start_time = Instant::now();
+    let workers = (0..worker_count).map(async |_| {
+        let mut point_count = 0;
+        while start_time.elapsed().as_secs() < duration_seconds {
+            let result = upsert_batch(cluster, &cluster.choose_host(), batch_point_count).await;
+            result.expect("a write of the bulk load failed");
+            point_count += batch_point_count;
+        }
+        point_count
+    });
+    let point_count: usize = join_all(workers).await.into_iter().sum();
+    point_count as f64 / start_time.elapsed().as_secs_f64()
+}
+
+/// Returns the sustained writes per second, after a load that fills the memtables.
+async fn measure_capacity(cluster: &TestCluster) -> f64 {
+    run_bulk_load(cluster, 12, BATCH_POINT_COUNT, 20).await;
+    run_bulk_load(cluster, 12, BATCH_POINT_COUNT, 80).await / BATCH_POINT_COUNT as f64
+}
+
+fn assert_successes<'a>(responses: impl IntoIterator<Item = &'a Response>) {
+    if let Some(response) = responses
+        .into_iter()
+        .find(|response| !response.is_success())
+    {
+        panic!(
+            "the write at {:?} got {:?}",
+            response.send_time, response.result
+        );
+    }
+}
+
+#[test]
+fn write_overload_ends_with_its_cause_although_clients_disconnect() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let capacity = measure_capacity(&cluster).await;
+        let send_burst_and_normal_load = async {
+            let normal_load = async {
+                sleep(Duration::from_secs(60)).await;
+                send_writes(&cluster, 0.6 * capacity, 30).await
+            };
+            join(send_writes(&cluster, 5.0 * capacity, 60), normal_load).await
+        };
+        let ((_, responses), ()) =
+            join(send_burst_and_normal_load, assert_fast_reads(&cluster, 90)).await;
+        assert_successes((responses.iter()).filter(|response| response.send_time.as_secs() >= 5));
+    });
+}
+
+#[test]
+fn bulk_load_slows_down_and_blocks_no_read() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let bulk_load = run_bulk_load(&cluster, 4, 60, 80);
+        join(bulk_load, assert_fast_reads(&cluster, 80)).await;
+    });
+}
+
+#[test]
+fn twice_the_write_capacity_keeps_goodput_and_is_refused_quickly() {
+    for shard_count in [1, 6] {
+        run_simulation(1, async |simulation| {
+            let cluster = start_cluster(&simulation, shard_count).await;
+            let capacity = measure_capacity(&cluster).await;
+            let mut responses = send_writes(&cluster, 2.0 * capacity, 90).await;
+            responses.retain(|response| response.send_time.as_secs() >= 10);
+            let (successes, failures): (Vec<_>, _) =
+                responses.into_iter().partition(Response::is_success);
+            let goodput = successes.len() as f64 / 80.0;
+            eprintln!(
+                "{shard_count}: {goodput} of {capacity}, max {:?}",
+                successes.iter().map(|r| r.latency).max()
+            );
+            assert!(goodput >= 0.9 * capacity, "{goodput} of {capacity}");
+            let refusal_count = (failures.iter())
+                .filter(|response| matches!(response.result, Some(Err(Error::Overloaded(_)))))
+                .filter(|response| response.latency < MAX_REFUSAL_LATENCY)
+                .count();
+            assert!(
+                refusal_count >= failures.len() * 9 / 10,
+                "{refusal_count} of {} failures were quick refusals",
+                failures.len()
+            );
+        });
+    }
+}
+
+#[test]
+fn failover_and_rebuild_below_the_capacity_refuse_no_write() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let capacity = measure_capacity(&cluster).await;
+        let failed_host = cluster.list_first_shard_hosts(NAME).remove(0);
+        let host = cluster.get_host((failed_host.index + 1) % 3);
+        let replace_host = async {
+            sleep(Duration::from_secs(10)).await;
+            failed_host.machine.pause_process();
+            sleep(Duration::from_secs(10)).await;
+            failed_host.restart_with_empty_disk();
+            cluster.wait_for_convergence().await;
+        };
+        let send_write = async |_: &Host| upsert_batch(&cluster, &host, BATCH_POINT_COUNT).await;
+        let writes = send_load(&cluster, 0.6 * capacity, 60, send_write);
+        assert_successes(&join(writes, replace_host).await.0);
+    });
+}
+
+#[test]
+fn lagging_flushes_delay_writes_only_if_no_quorum_is_without_them() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 1).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let hold_flushes =
+            |index: usize| (hosts[index].machine.get_failpoints()).hold_failpoint("storage.flush");
+        let send_write = async |_: &Host| upsert_batch(&cluster, &hosts[0], 12).await;
+        let failpoints = [hold_flushes(1), hold_flushes(2)];
+        let responses = send_load(&cluster, 20.0, 30, send_write).await;
+        assert!(!responses.last().unwrap().is_success());
+        // The followers have applied all that they acknowledged, so they can take over.
+        let key = cluster.get_collection(NAME).shards[0].key;
+        for host in &hosts {
+            let progress = host.find_replica(key).unwrap().get_group().get_progress();
+            assert_eq!(progress.applied_index, progress.last_index);
+        }
+        let [_failpoint, released_failpoint] = failpoints;
+        drop(released_failpoint);
+        sleep(Duration::from_secs(10)).await;
+        assert_successes(&send_load(&cluster, 10.0, 30, send_write).await);
+    });
+}
