@@ -71,6 +71,10 @@ impl<V: Default> Default for Node<V> {
 }
 
 impl<V: Copy + Default + Ord> PairTree<V> {
+    pub fn get_pair_count(&self) -> usize {
+        self.pair_count
+    }
+
     /// The pair must be absent.
     pub fn insert_pair(&mut self, key: Key, value: V) {
         if let Some((separator, right)) = self.insert_and_split(key, value) {

@@ -1,12 +1,13 @@
-//! Estimates the disk space of a serialized `ShardCommand`.
+//! Estimates the disk space and the memory of a serialized `ShardCommand`.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use liveshard_model::{Error, MapVersion, PayloadUpdate, PointChange, PointId, Result};
 use liveshard_runtime::Runtime;
 use liveshard_storage::{ShardWrite, View, measure_repeated_merge};
 
-use crate::ShardCommand;
+use crate::{ShardCommand, ShardReplica, state_machine::DECODING_COST_NS_PER_BYTE};
 
 /// Returns `None` for an upsert, whose decoding would copy all its vectors.
 fn decode_unless_upsert(command: &[u8]) -> Option<ShardCommand> {
@@ -20,6 +21,36 @@ fn decode_unless_upsert(command: &[u8]) -> Option<ShardCommand> {
 /// `ShardCommand::is_growth` of the serialized `command`.
 pub(crate) fn is_growth(command: &[u8]) -> bool {
     decode_unless_upsert(command).is_none_or(|command| command.is_growth())
+}
+
+/// Whether the serialized `command` may insert a point that `replica` lacks.
+pub async fn has_new_point(replica: &ShardReplica, command: Bytes) -> bool {
+    let (store, cost_ns) = (
+        replica.get_store(),
+        command.len() * DECODING_COST_NS_PER_BYTE,
+    );
+    let view = store.load_view();
+    let find_new_point = move || match postcard::from_bytes(&command) {
+        Ok(ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. }) => {
+            inserts_point(&view, &write)
+        }
+        _ => false,
+    };
+    (store.get_runtime().run_apply_job(cost_ns, find_new_point)).await
+}
+
+fn inserts_point(view: &View, write: &ShardWrite) -> bool {
+    match write {
+        ShardWrite::ConditionalUpsert { condition, .. } if !condition.allows_insert => false,
+        ShardWrite::Upsert(points) | ShardWrite::ConditionalUpsert { points, .. } => {
+            points.iter().any(|point| view.find_row(point.id).is_none())
+        }
+        ShardWrite::Batch(writes) => writes.iter().any(|write| inserts_point(view, write)),
+        ShardWrite::WithValueLimit(write) => inserts_point(view, write),
+        ShardWrite::Change { .. }
+        | ShardWrite::ChangeVersions { .. }
+        | ShardWrite::UpdateVectors { .. } => false,
+    }
 }
 
 /// Returns the size of the records that `command` stores without containing them: the copies of one

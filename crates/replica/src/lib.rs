@@ -13,7 +13,7 @@ mod snapshot_hashes;
 mod state_machine;
 
 pub use command::{ShardCommand, ShardResponse};
-pub use growth::estimate_rewritten_bytes;
+pub use growth::{estimate_rewritten_bytes, has_new_point};
 pub use replay::{Replay, replay_log};
 pub use shard_replica::{ShardReplica, to_member};
 pub use shard_table::ShardTable;

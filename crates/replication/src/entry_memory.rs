@@ -39,8 +39,9 @@ pub(crate) struct EntryMemory {
 }
 
 impl EntryMemory {
-    pub fn new(available_memory_bytes: u64) -> Self {
-        let limit_bytes = (available_memory_bytes / 32) as usize;
+    /// The caches take 3/8 of `share_bytes`, the three budgets for reads 3/8, and two peers the rest.
+    pub fn new(share_bytes: u64) -> Self {
+        let limit_bytes = (share_bytes / 8) as usize;
         Self {
             limit_bytes,
             cache_budget: ByteBudget::new(2 * limit_bytes),

@@ -11,6 +11,7 @@ mod disk;
 mod failpoints;
 mod file_format;
 mod host;
+mod memory_account;
 mod memory_budget;
 mod network;
 mod quota;
@@ -31,6 +32,7 @@ pub use disk::{
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
 pub use host::{bind_listener, set_allocator_purge};
+pub use memory_account::{MemoryAccount, MemoryShare, PointMemory};
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use quota::{QuotaAwareDisk, QuotaProbe};
 pub use rate_limiter::RateLimiter;

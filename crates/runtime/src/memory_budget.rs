@@ -1,9 +1,10 @@
 //! The memory that all requests on a node may hold. See `journal/decisions/request-isolation.md`.
 //!
-//! The budget is half of the available memory, in two pools. Small reservations share a quarter and
-//! never wait. Large ones share the rest, and wait for it. Requests that grew side by side could
-//! fill that pool and wait for each other, so they share only a quarter of it. The others queue,
-//! and only the first in the queue may use the remainder, which is the limit for one request.
+//! The budget is `MemoryShare::Requests`, or half of the available memory if that is less. It has
+//! two pools. Small reservations share a quarter and never wait. Large ones share the rest, and
+//! wait for it. Requests that grew side by side could fill that pool and wait for each other, so
+//! they share only a quarter of it. The others queue, and only the first in the queue may use the
+//! remainder, which is the limit for one request.
 
 use std::{
     collections::BTreeMap,
@@ -21,25 +22,33 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::Platform;
+use crate::{MemoryAccount, MemoryShare};
 
 const MIN_BUDGET_BYTES: usize = 64 << 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// The allocator returns freed memory within this time, so a longer shortage is not transient.
+const PEAK_PERIOD: Duration = Duration::from_secs(10);
 /// Also ends a circular wait between nodes.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(30);
 /// A small reservation leaves room for this many of its size, so smaller ones fail later.
 const HEADROOM_FACTOR: usize = 256;
 
 pub(crate) struct MemoryBudget {
-    platform: Arc<dyn Platform>,
+    account: Arc<MemoryAccount>,
     budget_bytes: AtomicUsize,
-    /// The allocator returns freed memory with a delay, so the budget may rise to this again.
+    /// The peak of the current and the previous period. The budget may rise to this again.
     max_budget_bytes: AtomicUsize,
-    sample_time: Mutex<Option<Instant>>,
+    samples: Mutex<Option<Samples>>,
     small_pool_bytes: AtomicUsize,
     large_pool: Mutex<LargePool>,
     waiter_count: AtomicUsize,
     released: Notify,
+}
+
+struct Samples {
+    last_time: Instant,
+    period_start_time: Instant,
+    period_peak_bytes: usize,
 }
 
 #[derive(Default)]
@@ -80,12 +89,12 @@ impl Reservation {
 }
 
 impl MemoryBudget {
-    pub fn new(platform: Arc<dyn Platform>) -> Self {
+    pub fn new(account: Arc<MemoryAccount>) -> Self {
         Self {
-            platform,
+            account,
             budget_bytes: MIN_BUDGET_BYTES.into(),
             max_budget_bytes: MIN_BUDGET_BYTES.into(),
-            sample_time: Mutex::default(),
+            samples: Mutex::default(),
             small_pool_bytes: AtomicUsize::default(),
             large_pool: Mutex::default(),
             waiter_count: AtomicUsize::default(),
@@ -112,18 +121,32 @@ impl MemoryBudget {
     /// Reserved memory may or may not be allocated, so the budget changes only if it is wrong in
     /// both cases.
     fn update_budget(&self) {
-        let Some(mut sample_time) = self.sample_time.try_lock() else {
+        let (now, Some(mut samples)) = (Instant::now(), self.samples.try_lock()) else {
             return;
         };
-        if sample_time.is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL) {
-            *sample_time = Some(Instant::now());
-            let available_bytes = self.platform.get_available_memory_bytes() as usize;
-            let min_bytes = MIN_BUDGET_BYTES.max(available_bytes / 2);
-            let max_bytes = min_bytes + self.get_reserved_bytes();
-            let budget_bytes = self.budget_bytes.load(Relaxed).clamp(min_bytes, max_bytes);
-            self.max_budget_bytes.fetch_max(budget_bytes, Relaxed);
-            self.budget_bytes.store(budget_bytes, Relaxed);
+        if (samples.as_ref()).is_some_and(|samples| now - samples.last_time < SAMPLE_INTERVAL) {
+            return;
         }
+        let min_bytes = MIN_BUDGET_BYTES.max(self.account.measure_available_bytes() as usize / 2);
+        let share_bytes = self.account.get_share_bytes(MemoryShare::Requests) as usize;
+        let share_bytes = MIN_BUDGET_BYTES.max(share_bytes);
+        let budget_bytes = (self.budget_bytes.load(Relaxed))
+            .clamp(min_bytes, min_bytes + self.get_reserved_bytes())
+            .min(share_bytes);
+        let samples = samples.get_or_insert(Samples {
+            last_time: now,
+            period_start_time: now,
+            period_peak_bytes: 0,
+        });
+        samples.last_time = now;
+        samples.period_peak_bytes = samples.period_peak_bytes.max(budget_bytes);
+        let mut peak_bytes = self.max_budget_bytes.load(Relaxed).max(budget_bytes);
+        if now - samples.period_start_time >= PEAK_PERIOD {
+            samples.period_start_time = now;
+            peak_bytes = std::mem::replace(&mut samples.period_peak_bytes, budget_bytes);
+        }
+        (self.max_budget_bytes).store(peak_bytes.min(share_bytes), Relaxed);
+        self.budget_bytes.store(budget_bytes, Relaxed);
     }
 
     /// Grows `reservation` within its present pool, without waiting. It serves `client_count` clients.
@@ -180,9 +203,9 @@ impl MemoryBudget {
                      memory budget has a limit of {limit_bytes} bytes per request; send or \
                      request fewer points"
                 )));
-            } else if total_bytes > current_limit_bytes {
-                return Err(build_overload_error(total_bytes, current_limit_bytes));
-            } else if self.try_add_large_bytes(&mut reservation.lock(), byte_count, is_admitted) {
+            } else if total_bytes <= current_limit_bytes
+                && self.try_add_large_bytes(&mut reservation.lock(), byte_count, is_admitted)
+            {
                 return Ok(());
             } else if start_time.elapsed() >= MAX_WAIT_DURATION {
                 return Err(build_overload_error(total_bytes, pool_size));

@@ -14,8 +14,8 @@ use liveshard_model::ClusterVersion;
 use tokio::task::AbortHandle;
 
 use crate::{
-    BulkIo, Disk, Failpoints, Network, Reclaimer, RequestScope, SpaceBudget, Task, VolatileFile,
-    memory_budget::MemoryBudget, task::run_job,
+    BulkIo, Disk, Failpoints, MemoryAccount, Network, Reclaimer, RequestScope, SpaceBudget, Task,
+    VolatileFile, memory_budget::MemoryBudget, task::run_job,
 };
 
 /// The longest step of a log entry that runs on an executor thread.
@@ -77,6 +77,7 @@ struct Services {
     failpoints: Failpoints,
     bulk_io: BulkIo,
     reclaimer: Reclaimer,
+    memory_account: Arc<MemoryAccount>,
     memory_budget: Arc<MemoryBudget>,
     space_budget: Arc<SpaceBudget>,
     cluster_version: Arc<AtomicU32>,
@@ -91,8 +92,10 @@ impl Runtime {
     ) -> Self {
         let bulk_io = BulkIo::new(platform.clone(), disk.clone());
         let reclaimer = Reclaimer::new(platform.clone(), disk.clone());
+        let memory_account = Arc::new(MemoryAccount::new(platform.clone()));
         Self(Arc::new(Services {
-            memory_budget: Arc::new(MemoryBudget::new(platform.clone())),
+            memory_budget: Arc::new(MemoryBudget::new(memory_account.clone())),
+            memory_account,
             platform,
             disk,
             network,
@@ -199,7 +202,11 @@ impl Runtime {
 
     /// Returns how much more the process can allocate, on its machine and within its container's limit.
     pub fn get_available_memory_bytes(&self) -> u64 {
-        self.0.platform.get_available_memory_bytes()
+        self.0.memory_account.measure_available_bytes()
+    }
+
+    pub fn get_memory_account(&self) -> &Arc<MemoryAccount> {
+        &self.0.memory_account
     }
 
     /// Returns the sum over all [`RequestScope`]s.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::AtomicU64};
 
 use liveshard_model::{Result, SpaceLevel};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{MemoryShare, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -44,18 +44,20 @@ pub struct SpaceClaim(Arc<()>);
 impl StorageContext {
     /// Loads the codebooks in `codebooks/`.
     pub async fn open(runtime: Runtime, options: StorageOptions) -> Result<Arc<Self>> {
-        let share_bytes = runtime.get_available_memory_bytes() / 8;
+        let account = runtime.get_memory_account();
+        let step_bytes = account.get_share_bytes(MemoryShare::WriteSteps);
         Ok(Arc::new(Self {
             codebook_store: CodebookStore::open(&runtime, &options).await?,
             memtable_budget: Arc::new(MemtableBudget::new(
-                (options.memtable_budget_bytes).min(share_bytes),
+                account.clone(),
+                options.memtable_budget_bytes,
             )),
             term_budget: Arc::new(TermBudget::new(runtime.clone())),
-            small_write_memory: WorkingMemory::new(share_bytes / 4),
-            slow_write_memory: WorkingMemory::new(share_bytes / 8),
-            write_memory: WorkingMemory::new(share_bytes / 2),
-            retained_step_memory: WorkingMemory::new(share_bytes / 4),
-            file_memory: WorkingMemory::new(share_bytes),
+            small_write_memory: WorkingMemory::new(step_bytes / 3),
+            slow_write_memory: WorkingMemory::new(step_bytes / 6),
+            write_memory: WorkingMemory::new(step_bytes / 3),
+            retained_step_memory: WorkingMemory::new(step_bytes / 6),
+            file_memory: WorkingMemory::new(account.get_share_bytes(MemoryShare::FileBuffers)),
             merge_permits: Semaphore::new(options.max_background_jobs),
             indexing_permits: Semaphore::new(options.max_background_jobs),
             compaction_permits: Semaphore::new(options.max_background_jobs),

@@ -25,6 +25,7 @@ mod posting_group;
 mod record_repair;
 mod records;
 mod replica;
+mod resident_size;
 mod row_allocator;
 mod sparse_postings;
 mod state;

@@ -5,10 +5,12 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use liveshard_runtime::{MemoryAccount, MemoryShare};
 use tokio::sync::Notify;
 
 pub(crate) struct MemtableBudget {
-    limit_bytes: u64,
+    account: Arc<MemoryAccount>,
+    max_limit_bytes: u64,
     used_bytes: AtomicU64,
     /// The size of the admitted writes that have not been applied.
     admitted_bytes: AtomicU64,
@@ -17,9 +19,10 @@ pub(crate) struct MemtableBudget {
 }
 
 impl MemtableBudget {
-    pub fn new(limit_bytes: u64) -> Self {
+    pub fn new(account: Arc<MemoryAccount>, max_limit_bytes: u64) -> Self {
         Self {
-            limit_bytes,
+            account,
+            max_limit_bytes,
             used_bytes: AtomicU64::new(0),
             admitted_bytes: AtomicU64::new(0),
             replica_count: AtomicU64::new(0),
@@ -27,25 +30,30 @@ impl MemtableBudget {
         }
     }
 
+    /// The memtables stay under 2.25 times this.
+    fn get_limit_bytes(&self) -> u64 {
+        (self.account.get_share_bytes(MemoryShare::Memtables) * 4 / 9).min(self.max_limit_bytes)
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes.load(Relaxed)
     }
 
-    /// Whether `byte_count` more bytes would leave less than a quarter of `limit_bytes` to the
+    /// Whether `byte_count` more bytes would leave less than a quarter of the limit to the
     /// entries that leaders on other nodes have already admitted.
     pub fn exceeds_admission_limit(&self, byte_count: u64) -> bool {
         self.get_used_bytes() + self.admitted_bytes.load(Relaxed) + byte_count
-            > self.limit_bytes / 4 * 3
+            > self.get_limit_bytes() / 4 * 3
     }
 
     /// A step that ends above this starts a flush, unless its replica is within its share.
     fn get_flush_threshold_bytes(&self) -> u64 {
-        self.limit_bytes * 5 / 4
+        self.get_limit_bytes() * 5 / 4
     }
 
-    /// The shares sum to half of `limit_bytes`, so started flushes free all bytes above this.
+    /// The shares sum to half of the limit, so started flushes free all bytes above this.
     fn get_hard_limit_bytes(&self) -> u64 {
-        self.get_flush_threshold_bytes() + self.limit_bytes / 2
+        self.get_flush_threshold_bytes() + self.get_limit_bytes() / 2
     }
 
     pub async fn wait_for_capacity(&self) {
@@ -102,8 +110,8 @@ impl MemtableUsage {
         let increase_bytes = used_bytes.wrapping_sub(self.used_bytes);
         let old_total_bytes = self.budget.used_bytes.fetch_add(increase_bytes, Relaxed);
         self.used_bytes = used_bytes;
-        let freed_range = old_total_bytes.wrapping_add(increase_bytes)..old_total_bytes;
-        if freed_range.contains(&self.budget.get_hard_limit_bytes()) {
+        let total_bytes = old_total_bytes.wrapping_add(increase_bytes);
+        if total_bytes < old_total_bytes && total_bytes <= self.budget.get_hard_limit_bytes() {
             self.budget.capacity_signal.notify_waiters();
         }
     }
@@ -143,13 +151,13 @@ impl MemtableUsage {
     }
 
     fn get_share_bytes(&self) -> u64 {
-        self.budget.limit_bytes / 2 / self.budget.replica_count.load(Relaxed)
+        self.budget.get_limit_bytes() / 2 / self.budget.replica_count.load(Relaxed)
     }
 
     /// Half of the budget is divided equally. A replica within its share has no pressure, so a
     /// stalled replica only ever waits for its own flushes.
     pub fn get_pressure(&self) -> MemoryPressure {
-        let limit_bytes = self.budget.limit_bytes;
+        let limit_bytes = self.budget.get_limit_bytes();
         let total_bytes = self.budget.used_bytes.load(Relaxed);
         if self.used_bytes <= self.get_share_bytes() || total_bytes <= limit_bytes / 2 {
             MemoryPressure::None

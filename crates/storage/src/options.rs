@@ -13,7 +13,7 @@ pub struct StorageOptions {
     pub max_record_file_bytes: u64,
     /// Unflushed vectors and payloads of all replicas of the node. Above half of this, replicas
     /// flush early; above all of it, `apply` waits. The total stays under 2.25 times this value,
-    /// plus the steps that hold working memory. It is reduced to an eighth of the available memory.
+    /// plus the steps that hold working memory. It is reduced to fit `MemoryShare::Memtables`.
     pub memtable_budget_bytes: u64,
     /// The volume of writes after which a checkpoint is due. At most four times as much is
     /// replayed from the WAL after a crash, unless checkpoints lag.

@@ -55,7 +55,7 @@ impl Replica {
     pub fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let output = update(&mut state);
-        state.update_memtable_usage();
+        state.update_memory_usage();
         let previous_view =
             (!state.has_partial_write).then(|| self.published_view.swap(state.view.clone()));
         drop(state);

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use liveshard_index::EncodedVector;
 use liveshard_model::{ContentHash, Payload, PointId};
 use liveshard_rows::Row;
+use liveshard_runtime::PointMemory;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
@@ -34,6 +35,7 @@ pub(crate) struct State {
     pub row_allocator: RowAllocator,
     pub checkpoints: CheckpointQueue,
     pub memtable_usage: MemtableUsage,
+    point_memory: PointMemory,
     /// While field indexes are being built: the rows whose changes they have not seen yet.
     pub payload_changes: Option<RoaringBitmap>,
     /// While a sparse segment is being built: the rows that have been removed since its start.
@@ -50,7 +52,10 @@ impl State {
         layouts: Vec<Layout>,
         now: Instant,
     ) -> Self {
+        let mut point_memory = context.runtime.get_memory_account().create_point_memory();
+        point_memory.set_byte_count(view.estimate_resident_bytes());
         Self {
+            point_memory,
             row_allocator: RowAllocator::new(view.get_live_rows()),
             checkpoints: CheckpointQueue::new(&context),
             memtable_usage: MemtableUsage::new(context.memtable_budget.clone()),
@@ -111,7 +116,7 @@ impl State {
         }
         self.checkpoints.has_new_writes = true;
         self.last_write_time = Instant::now();
-        self.update_memtable_usage();
+        self.update_memory_usage();
         std::mem::take(&mut self.field_updates)
     }
 
@@ -196,7 +201,8 @@ impl State {
         self.context.runtime.get_reclaimer().enqueue_drop(indexes);
     }
 
-    pub fn update_memtable_usage(&mut self) {
+    pub fn update_memory_usage(&mut self) {
+        (self.point_memory).set_byte_count(self.view.estimate_resident_bytes());
         self.memtable_usage
             .set_used_bytes(self.view.get_buffered_bytes());
     }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{ClusterVersion, Error, ReplicaId, Result, ShardId};
 use liveshard_replica::ShardReplica;
-use liveshard_runtime::{Backoff, Runtime, SpacePurpose};
+use liveshard_runtime::{Backoff, MemoryShare, Runtime, SpacePurpose};
 use liveshard_shard_map::{FileLocation, Restore, Shard, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook, prepare_import};
 use tokio::time::Instant;
@@ -21,9 +21,10 @@ const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(300);
 /// The approximate size of the buffers of one replica's download.
 const DOWNLOAD_MEMORY_BYTES: u64 = 24 << 20;
 
-/// The downloads from one kind of source take at most an eighth of the node's memory.
+/// The limit for one kind of source.
 pub(crate) fn compute_max_download_count(runtime: &Runtime) -> usize {
-    (runtime.get_available_memory_bytes() / 8 / DOWNLOAD_MEMORY_BYTES).max(1) as usize
+    let share_bytes = (runtime.get_memory_account()).get_share_bytes(MemoryShare::RestoreDownloads);
+    (share_bytes / DOWNLOAD_MEMORY_BYTES).max(1) as usize
 }
 
 pub(crate) struct RestoreInstaller {

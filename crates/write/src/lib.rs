@@ -5,6 +5,7 @@ mod filtered;
 mod leader_admission;
 mod limit_check;
 mod map_fences;
+mod memory_admission;
 mod migration_lock;
 mod overload_notices;
 mod planning;

@@ -24,6 +24,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct PressureReport {
     /// The shards for which `ReplicaStore::has_flush_backlog` holds.
     flush_backlogs: BTreeSet<GlobalShardId>,
+    /// The result of `MemoryAccount::is_full`.
+    is_memory_full: bool,
 }
 
 impl Message for PressureReport {
@@ -44,6 +46,10 @@ impl PeerPressures {
         self.matches_report(node_id, |report| {
             report.flush_backlogs.contains(&global_shard_id)
         })
+    }
+
+    pub fn is_memory_full(&self, node_id: NodeId) -> bool {
+        self.matches_report(node_id, |report| report.is_memory_full)
     }
 
     fn matches_report(&self, node_id: NodeId, predicate: impl Fn(&PressureReport) -> bool) -> bool {
@@ -71,17 +77,21 @@ pub(crate) async fn send_pressure_reports(server: Arc<ProposalServer>) {
 /// Addresses all voters, so that a new leader already has the reports.
 fn create_reports(server: &ProposalServer) -> BTreeMap<NodeId, PressureReport> {
     let mut reports = BTreeMap::<_, PressureReport>::new();
+    let is_memory_full = server.runtime.get_memory_account().is_full();
+    let has_flush_backlog = server.storage.has_flush_backlog();
     if server.runtime.get_cluster_version() < ClusterVersion::V4
-        || !server.storage.has_flush_backlog()
+        || !(is_memory_full || has_flush_backlog)
     {
         return reports;
     }
     for (&global_shard_id, replica) in server.reconciler.load_table().iter() {
-        if replica.get_store().has_flush_backlog() {
+        let is_lagging = has_flush_backlog && replica.get_store().has_flush_backlog();
+        if is_memory_full || is_lagging {
             let configuration = replica.get_group().get_status().effective_configuration;
             for voter in configuration.list_voters() {
                 let report = reports.entry(voter.node_id).or_default();
-                report.flush_backlogs.insert(global_shard_id);
+                report.is_memory_full = is_memory_full;
+                (report.flush_backlogs).extend(is_lagging.then_some(global_shard_id));
             }
         }
     }

@@ -119,7 +119,7 @@ pub async fn propose_to_shard(
         };
         attempt_count += 1;
         may_take_effect |= failure.may_take_effect();
-        if failure.is_disk_full() {
+        if failure.find_capacity_remedy().is_some() {
             break (node_id, failure);
         }
         hint = match failure {
@@ -149,10 +149,8 @@ pub async fn propose_to_shard(
         Error::UnknownOutcome(format!(
             "{subject} did not confirm the write, which may still take effect: {cause}"
         ))
-    } else if failure.is_disk_full() {
-        Error::DiskFull(format!(
-            "{subject} refused the write: {cause}. Delete points, collections or snapshots, or add disk space"
-        ))
+    } else if let Some(remedy) = failure.find_capacity_remedy() {
+        Error::DiskFull(format!("{subject} refused the write: {cause}. {remedy}"))
     } else if failure.is_overload() {
         Error::Overloaded(format!("{subject} refused the write: {cause}"))
     } else {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     leader_admission::wait_for_admission,
+    memory_admission::check_point_memory,
     overload_notices::OverloadedShards,
     pressure_reports::{PeerPressures, send_pressure_reports},
     shard_queue::ShardQueue,
@@ -54,6 +55,9 @@ pub(crate) enum ProposalFailure {
     Propose(#[from] ProposeError),
     #[error(transparent)]
     Rpc(#[from] RpcError),
+    /// Needs cluster version 4.
+    #[error("the points on peer {0} have reached their limit of its memory")]
+    MemoryFull(NodeId),
 }
 
 impl ProposalFailure {
@@ -66,8 +70,15 @@ impl ProposalFailure {
         )
     }
 
-    pub(crate) fn is_disk_full(&self) -> bool {
-        matches!(self, Self::Propose(ProposeError::DiskFull))
+    /// Returns what the operator must do, if a retry cannot succeed without that.
+    pub(crate) fn find_capacity_remedy(&self) -> Option<&'static str> {
+        match self {
+            Self::Propose(ProposeError::DiskFull) => {
+                Some("Delete points, collections or snapshots, or add disk space")
+            }
+            Self::MemoryFull(_) => Some("Delete points or payload indexes, or add memory or peers"),
+            _ => None,
+        }
     }
 
     pub(crate) fn is_overload(&self) -> bool {
@@ -163,6 +174,9 @@ pub(crate) async fn propose_locally(
         }
         false => None,
     };
+    if proposal.is_growth {
+        check_point_memory(server, &replica, &proposal.command).await?;
+    }
     // Two replicas of a shard can both be on the minority side of a split (G7).
     if !server.cluster.has_node_majority() {
         return Err(ProposalFailure::NoNodeMajority);

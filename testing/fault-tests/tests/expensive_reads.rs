@@ -302,10 +302,9 @@ fn hedges_do_not_make_a_legal_read_exceed_the_limit_per_request() {
     });
 }
 
-/// A known issue. The read exceeds the limit per request of both budgets, but grows in steps, so it
-/// reaches the limit of the smaller one first.
+/// The read exceeds the limit per request of both budgets, but grows in steps, so it reaches the
+/// limit of the smaller one first.
 #[test]
-#[should_panic(expected = "the oversized read got Err(Overloaded(")]
 fn oversized_read_is_out_of_range_after_the_memory_budget_shrinks() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;

@@ -1,7 +1,13 @@
-//! Write floods on slow disks. See `journal/decisions/write-queue.md`.
+//! Write floods on slow disks, and points that fill the memory. See
+//! `journal/decisions/write-queue.md` and `journal/decisions/memory-account.md`.
+
+use std::ops::Range;
 
 use futures::future::{join, join_all};
-use liveshard_fault_tests::{Host, TestCluster, create_collection_request, create_point};
+use liveshard_fault_tests::{
+    Host, TestCluster, create_collection_request, create_point, create_write_request,
+};
+use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_simulator::{Simulation, run_simulation};
 use liveshard_storage::StorageOptions;
@@ -93,11 +99,12 @@ async fn send_writes(cluster: &TestCluster, rate: f64, duration_seconds: u64) ->
     send_load(cluster, rate, duration_seconds, send_write).await
 }
 
+async fn count_points(host: &Host) -> Result<u64> {
+    host.run_request(async |node| node.count_points(NAME, Filter::default()).await)
+        .await
+}
+
 async fn assert_fast_reads(cluster: &TestCluster, duration_seconds: u64) {
-    let count_points = async |host: &Host| {
-        host.run_request(async |node| node.count_points(NAME, Filter::default()).await)
-            .await
-    };
     for response in send_load(cluster, 10.0, duration_seconds, count_points).await {
         assert!(
             response.is_success() && response.latency < MAX_READ_LATENCY,
@@ -186,10 +193,6 @@ fn twice_the_write_capacity_keeps_goodput_and_is_refused_quickly() {
             let (successes, failures): (Vec<_>, _) =
                 responses.into_iter().partition(Response::is_success);
             let goodput = successes.len() as f64 / 80.0;
-            eprintln!(
-                "{shard_count}: {goodput} of {capacity}, max {:?}",
-                successes.iter().map(|r| r.latency).max()
-            );
             assert!(goodput >= 0.9 * capacity, "{goodput} of {capacity}");
             let refusal_count = (failures.iter())
                 .filter(|response| matches!(response.result, Some(Err(Error::Overloaded(_)))))
@@ -246,4 +249,46 @@ fn lagging_flushes_delay_writes_only_if_no_quorum_is_without_them() {
         sleep(Duration::from_secs(10)).await;
         assert_successes(&send_load(&cluster, 10.0, 30, send_write).await);
     });
+}
+
+#[test]
+fn voter_without_memory_refuses_only_new_points() {
+    const MEMORY_BYTES: u64 = 4 << 20;
+    for small_host_index in [0, 1] {
+        run_simulation(1, async |simulation| {
+            let cluster = start_cluster(&simulation, 1).await;
+            let hosts = cluster.list_first_shard_hosts(NAME);
+            let small_host = &hosts[small_host_index];
+            small_host.machine.set_available_memory_bytes(MEMORY_BYTES);
+            small_host.restart_process();
+            cluster.wait_for_convergence().await;
+            let write_points = async |request| {
+                sleep(Duration::from_millis(200)).await;
+                (hosts[2].run_request(async |node| node.write_points(NAME, request).await)).await
+            };
+            let upsert_keys = |keys: Range<u64>| {
+                WriteRequest::Upsert(keys.map(|key| create_point(key, 0)).collect())
+            };
+            let mut point_count = 0;
+            let error = loop {
+                assert!(point_count < MEMORY_BYTES / 100, "no upsert was refused");
+                match write_points(upsert_keys(point_count..point_count + 1_000)).await {
+                    Ok(_) => point_count += 1_000,
+                    Err(error) => break error,
+                }
+            };
+            let cause = format!("the points on peer {}", small_host.get_node_id());
+            assert!(
+                matches!(&error, Error::DiskFull(message) if message.contains(&cause)),
+                "{error:?}"
+            );
+            assert!(point_count > MEMORY_BYTES / 1_000, "{point_count} points");
+            assert_eq!(count_points(small_host).await, Ok(point_count));
+
+            write_points(upsert_keys(0..10)).await.unwrap();
+            let keys = Vec::from_iter(0..point_count / 2);
+            (write_points(create_write_request(&keys, Write::Delete)).await).unwrap();
+            write_points(upsert_keys(0..1_000)).await.unwrap();
+        });
+    }
 }

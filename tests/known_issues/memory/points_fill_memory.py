@@ -1,4 +1,4 @@
-"""No write is refused for the memory of its points, so accepted upserts end the node."""
+"""Upserts must be refused before their points end the node."""
 
 from functools import partial
 

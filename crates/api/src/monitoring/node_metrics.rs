@@ -19,6 +19,8 @@ pub struct NodeMetrics {
     pub(crate) connection_count: IntGauge,
     pub(crate) inflight_body_bytes: IntGauge,
     pub(crate) reserved_memory_bytes: IntGauge,
+    pub(crate) point_memory_bytes: IntGauge,
+    pub(crate) point_memory_limit_bytes: IntGauge,
     map_version: IntGauge,
     replica_count: IntGauge,
     unreachable_peer_count: IntGauge,
@@ -51,6 +53,14 @@ impl NodeMetrics {
             reserved_memory_bytes: register_gauge(
                 "liveshard_reserved_memory_bytes",
                 "Memory that requests and unsent responses hold in the memory budget",
+            ),
+            point_memory_bytes: register_gauge(
+                "liveshard_point_memory_bytes",
+                "Estimated memory of the ids and indexes of this node's points",
+            ),
+            point_memory_limit_bytes: register_gauge(
+                "liveshard_point_memory_limit_bytes",
+                "The value of liveshard_point_memory_bytes above which new points are refused",
             ),
             map_version: register_gauge(
                 "liveshard_map_version",

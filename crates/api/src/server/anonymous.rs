@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_runtime::{Pool, Runtime};
+use liveshard_runtime::{MemoryShare, Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -98,7 +98,9 @@ impl Connections {
 
 impl AnonymousClients {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
-        let connection_count = runtime.get_available_memory_bytes() / 8 / CONNECTION_MEMORY_BYTES;
+        let share_bytes =
+            (runtime.get_memory_account()).get_share_bytes(MemoryShare::AnonymousConnections);
+        let connection_count = share_bytes / CONNECTION_MEMORY_BYTES;
         let thread_count = runtime.get_thread_count(Pool::Query).div_ceil(4);
         Arc::new(Self {
             connections: Mutex::default(),

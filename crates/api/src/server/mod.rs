@@ -129,6 +129,9 @@ impl Server {
         metrics.connection_count.set(connection_count);
         metrics.inflight_body_bytes.set(body_bytes);
         (metrics.reserved_memory_bytes).set(self.runtime.get_reserved_memory_bytes() as i64);
+        let account = self.runtime.get_memory_account();
+        (metrics.point_memory_bytes).set(account.get_point_bytes() as i64);
+        (metrics.point_memory_limit_bytes).set(account.get_point_limit_bytes() as i64);
         metrics.encode_text()
     }
 }

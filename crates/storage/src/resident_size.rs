@@ -1,0 +1,39 @@
+//! Estimates the memory of a replica's points, without its memtables. Only live rows count, because
+//! new points reuse the memory of deleted ones. See `journal/decisions/memory-account.md`.
+
+use crate::{VectorColumn, View};
+
+/// The id, the version and the entry in the id order.
+const POINT_BYTES: u64 = 48;
+/// The sequence, the offset and the checksum of a payload or a vector.
+const RECORD_BYTES: u64 = 24;
+/// The codes of a vector that is in no segment yet take this, and 2 bits per dimension.
+const MIN_CODE_BYTES: u64 = 64;
+
+impl View {
+    pub(crate) fn estimate_resident_bytes(&self) -> u64 {
+        let row_count = self.get_live_rows().len();
+        let field_bytes = (self.field_indexes.iter())
+            .map(|(_, index)| index.estimate_resident_bytes(row_count) as u64);
+        let column_bytes = self.iterate_vector_columns().map(estimate_column_bytes);
+        row_count as u64 * (POINT_BYTES + RECORD_BYTES)
+            + field_bytes.chain(column_bytes).sum::<u64>()
+    }
+}
+
+fn estimate_column_bytes(column: &VectorColumn) -> u64 {
+    let (mut segment_row_count, mut segment_bytes) = (0, 0);
+    for segment in (column.groups.iter()).flat_map(|group| group.segments.iter()) {
+        segment_row_count += segment.get_row_count();
+        segment_bytes += segment.get_postings().as_bytes().len() as u64;
+    }
+    let row_count = column.rows.len() as u64;
+    let code_bytes = match row_count.checked_sub(segment_row_count) {
+        Some(other_row_count) => {
+            let dimension = column.get_params().dimension as u64;
+            segment_bytes + other_row_count * (MIN_CODE_BYTES + dimension / 4)
+        }
+        None => segment_bytes / segment_row_count * row_count,
+    };
+    row_count * RECORD_BYTES + code_bytes
+}

@@ -1,0 +1,45 @@
+# One memory account per node
+
+## Problem
+
+Each budget took its own fraction of the available memory: requests 1/2, memtables up to 28%, log entries over 19%, write steps 14%, and 1/8 each for
+files, anonymous connections and two kinds of downloads. That is over 160%, and points were in none. Accepted upserts ended a node of 384 MiB.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Refuse by the measured resident set | Not built. A deletion frees rows for reuse, but returns little to the kernel, so the refusals would not end. Bursts and other programs would cause them too. |
+| Fixed shares | Not built. With all others halved, points would get under a third, less than the sizing model allows. |
+| Small fixed shares; requests and memtables divide what the points leave (chosen) | An empty node keeps the request and memtable limits that it had. Points get 9/16, which leaves room for the 60% that a restart adds. |
+
+The fixed shares are a third to an eighth of their former size. The effect on throughput was not measured.
+
+Followers report a full memory to the other voters, and a leader refuses new points if any voter is full. A quorum would not do: the remaining
+voter must apply every committed entry. Changes of existing points continue, so that a full node can still take price updates.
+
+## The estimate
+
+One node, two shards, debug build, single runs. MiB above the empty node:
+
+| Points | Estimate | Resident after a restart | Peak of the load |
+| --- | --- | --- | --- |
+| 1,000,000 of 2 dimensions | 183 | 178 | 394 |
+| 400,000 with 30 distinct indexed integers | 337 | 369 | 487 |
+| 400,000 with 20 indexed words | 174 | 192 | 368 |
+| 300,000 of 128 dimensions, with four indexes | 88 | 205 | 273 |
+
+The last row was sampled 20 s after a restart, possibly during a training; the difference was not explained. The peaks are those of a node of 2 GiB,
+whose other shares are larger. The first estimate omitted the key lists of multi-valued rows, and the node of 384 MiB was killed at 330,000 points.
+It now refuses at 250,000, and restarts.
+
+## 422 for an oversized read
+
+The limit per request followed the largest budget ever seen, because the allocator returns freed memory late. After a lasting shrinkage, a read between
+the two limits always got 429. The limit now follows the peak of the last 10 to 20 s, and such a read waits: it proceeds if the memory returns, and gets 422 otherwise.
+
+## Limits
+
+- Transfers and restores do not check the account, and the planner does not know it.
+- Codebooks, merges, training samples and the validation of uploads are not charged. The last two size themselves by the available memory.
+- The shares of log entries assume that a node sends large entries to two peers at a time.
