@@ -1,4 +1,4 @@
-//! Tells shard leaders which of their followers lack memory for further writes, because a follower
+//! Tells shard leaders which of their followers lack memory or disk space for further writes, because a follower
 //! must apply whatever its leader commits. See `journal/decisions/write-queue.md`.
 
 use std::{
@@ -8,6 +8,7 @@ use std::{
 };
 
 use liveshard_model::{ClusterVersion, GlobalShardId, NodeId};
+use liveshard_runtime::SpacePurpose;
 use liveshard_transport::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ use crate::ProposalServer;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A report outlasts no failed follower by more than this.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node with more space for writes does not report it.
+const MAX_REPORTED_SPACE_BYTES: u64 = 4 << 30;
 
 /// Replaces the sender's previous report. Needs cluster version 4.
 #[derive(Default, Serialize, Deserialize)]
@@ -26,6 +29,8 @@ pub(crate) struct PressureReport {
     flush_backlogs: BTreeSet<GlobalShardId>,
     /// The result of `MemoryAccount::is_full`.
     is_memory_full: bool,
+    /// The disk space for writes, if it is at most `MAX_REPORTED_SPACE_BYTES`.
+    available_space_bytes: Option<u64>,
 }
 
 impl Message for PressureReport {
@@ -50,6 +55,13 @@ impl PeerPressures {
 
     pub fn is_memory_full(&self, node_id: NodeId) -> bool {
         self.matches_report(node_id, |report| report.is_memory_full)
+    }
+
+    pub fn lacks_space(&self, node_id: NodeId, byte_count: u64) -> bool {
+        self.matches_report(node_id, |report| {
+            (report.available_space_bytes)
+                .is_some_and(|available_bytes| available_bytes < byte_count)
+        })
     }
 
     fn matches_report(&self, node_id: NodeId, predicate: impl Fn(&PressureReport) -> bool) -> bool {
@@ -78,19 +90,23 @@ pub(crate) async fn send_pressure_reports(server: Arc<ProposalServer>) {
 fn create_reports(server: &ProposalServer) -> BTreeMap<NodeId, PressureReport> {
     let mut reports = BTreeMap::<_, PressureReport>::new();
     let is_memory_full = server.runtime.get_memory_account().is_full();
+    let space_bytes = (server.runtime.get_space_budget()).get_available_bytes(SpacePurpose::Write);
+    let available_space_bytes = (space_bytes <= MAX_REPORTED_SPACE_BYTES).then_some(space_bytes);
+    let affects_all_shards = is_memory_full || available_space_bytes.is_some();
     let has_flush_backlog = server.storage.has_flush_backlog();
     if server.runtime.get_cluster_version() < ClusterVersion::V4
-        || !(is_memory_full || has_flush_backlog)
+        || !(affects_all_shards || has_flush_backlog)
     {
         return reports;
     }
     for (&global_shard_id, replica) in server.reconciler.load_table().iter() {
         let is_lagging = has_flush_backlog && replica.get_store().has_flush_backlog();
-        if is_memory_full || is_lagging {
+        if affects_all_shards || is_lagging {
             let configuration = replica.get_group().get_status().effective_configuration;
             for voter in configuration.list_voters() {
                 let report = reports.entry(voter.node_id).or_default();
                 report.is_memory_full = is_memory_full;
+                report.available_space_bytes = available_space_bytes;
                 (report.flush_backlogs).extend(is_lagging.then_some(global_shard_id));
             }
         }

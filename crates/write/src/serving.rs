@@ -182,15 +182,7 @@ pub(crate) async fn propose_locally(
         return Err(ProposalFailure::NoNodeMajority);
     }
     let _reservation = match proposal.is_growth {
-        true => {
-            reserve_write_space(
-                &server.runtime,
-                &server.storage,
-                &replica,
-                &proposal.command,
-            )
-            .await?
-        }
+        true => reserve_write_space(server, &replica, &proposal.command).await?,
         false => None,
     };
     let output = replica

@@ -4,19 +4,20 @@ use bytes::Bytes;
 use liveshard_model::{Result, SpaceLevel};
 use liveshard_replica::{ShardReplica, estimate_rewritten_bytes};
 use liveshard_replication::{OverloadCause, ProposeError};
-use liveshard_runtime::{Runtime, SpacePurpose, SpaceReservation, request_scope::RequestScope};
-use liveshard_storage::StorageContext;
+use liveshard_runtime::{SpacePurpose, SpaceReservation, request_scope::RequestScope};
 
-/// A leader without space refuses a write that rewrites more, whatever the levels of its voters.
+use crate::ProposalServer;
+
+/// A write that rewrites more must fit on the leader and on a quorum, whatever the levels of its voters.
 const MAX_UNRESERVED_REWRITE_BYTES: u64 = 1 << 20;
 
 /// On the leader of `replica`, reserves the space of the log entry and the records of `command`.
 pub(crate) async fn reserve_write_space(
-    runtime: &Runtime,
-    storage: &StorageContext,
+    server: &ProposalServer,
     replica: &ShardReplica,
     command: &Bytes,
 ) -> Result<Option<SpaceReservation>, ProposeError> {
+    let (runtime, storage) = (&server.runtime, &server.storage);
     let status = replica.get_group().get_status();
     if !status.is_leader {
         return Ok(None);
@@ -33,6 +34,12 @@ pub(crate) async fn reserve_write_space(
     let rewritten_bytes =
         rewritten_bytes.map_err(|_| ProposeError::Overloaded(OverloadCause::Unspecified))?;
     let byte_count = 2 * command.len() as u64 + voter_count * rewritten_bytes;
+    if rewritten_bytes > MAX_UNRESERVED_REWRITE_BYTES
+        && !(status.effective_configuration)
+            .is_quorum(|voter| !server.peer_pressures.lacks_space(voter.node_id, byte_count))
+    {
+        return Err(ProposeError::DiskFull);
+    }
     let budget = runtime.get_space_budget();
     match budget.reserve_bytes(SpacePurpose::Write, byte_count) {
         Ok(reservation) => Ok(Some(reservation)),

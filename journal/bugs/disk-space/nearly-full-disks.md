@@ -5,7 +5,7 @@ Each now has a simulation that is expected to fail. No fix was attempted.
 
 | Test | Cause | A fix needs |
 | --- | --- | --- |
-| `payload_update_does_not_fill_a_follower_with_less_space_than_its_leader` | The leader admits 4 MB of rewritten payloads by its own space. Followers with 2 MiB report only a level. Upserts still get 507 three minutes after the deletion of all points. | The free bytes of a quorum at the admission |
+| `payload_update_does_not_fill_a_follower_with_less_space_than_its_leader` | The leader admits 4 MB of rewritten payloads by its own space. Followers with 2 MiB report only a level. Upserts still get 507 three minutes after the deletion of all points. | The free bytes of a quorum at the admission. Since built: followers with under 4 GiB report them, in the messages of [the write queue](../../decisions/write-queue.md). Reports lag by a measurement, so concurrent updates can still overshoot. |
 | `deletions_continue_while_another_program_takes_all_freed_space` | That program also takes the released reserve file. A deletion needs a log entry, and the log shrinks only through a checkpoint. | Checkpoints into preallocated files. Any finite reserve only delays the stall otherwise. |
 | `restore_completes_beside_one_full_disk_of_three` | Each replica aborts the restore at a permanent error. Only silent ones are left behind. | A report of the failure, so that the restore completes with a majority |
 

@@ -280,9 +280,7 @@ fn exhausted_replica_installs_a_slightly_larger_checkpoint() {
     });
 }
 
-/// A known issue; see `journal/bugs/disk-space/nearly-full-disks.md`.
 #[test]
-#[should_panic(expected = "the update has filled the follower")]
 fn payload_update_does_not_fill_a_follower_with_less_space_than_its_leader() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
