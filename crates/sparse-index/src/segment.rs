@@ -160,6 +160,11 @@ impl Segment {
         self.postings.ordinals.len() + self.postings.rows.len()
     }
 
+    /// A posting, a vector and a list each take two words of 4 bytes.
+    pub fn estimate_resident_bytes(&self) -> usize {
+        2 * size_of::<u32>() * (self.get_size() + self.postings.indexes.len())
+    }
+
     pub(crate) fn find_ordinal(&self, row: Row) -> Option<u32> {
         let get_row = |&ordinal: &u32| self.postings.rows[ordinal as usize];
         let position = self.sorted_ordinals.binary_search_by_key(&row, get_row);

@@ -27,6 +27,10 @@ fn estimate_column_bytes(column: &VectorColumn) -> u64 {
         segment_row_count += segment.get_row_count();
         segment_bytes += segment.get_postings().as_bytes().len() as u64;
     }
+    for part in column.get_sparse_index().get_parts() {
+        segment_row_count += part.get_segment().get_rows().len() as u64;
+        segment_bytes += part.get_segment().estimate_resident_bytes() as u64;
+    }
     let row_count = column.rows.len() as u64;
     let code_bytes = match row_count.checked_sub(segment_row_count) {
         Some(other_row_count) => {
