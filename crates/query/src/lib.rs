@@ -44,7 +44,7 @@ pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
 pub use mmr::select_diverse_hits;
 pub use paging::{Page, PagePlan, PageSearch};
-pub use phases::{CodebookPlan, PageMerge, PageOutput, PageRequest, serve_page};
+pub use phases::{CodebookPlan, PageMerge, PageOutput, PageRequest, PlanUsage, serve_page};
 pub use request_size::estimate_copy_bytes;
 pub use rescoring::{compare_ranks, compare_scored_records};
 pub use retrieve::retrieve_points;

@@ -9,6 +9,7 @@ mod memory_retry;
 mod mmr;
 mod name_confirmation;
 mod operations;
+mod plan_lengths;
 mod prefetch;
 mod queries;
 mod query_executor;

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use liveshard_storage::StorageContext;
 
 use crate::{
-    repeated_search::RepeatedSearch, search::Search, search_phases::SearchPhase,
-    shard_reader::ShardReader,
+    plan_lengths::PlanLengths, repeated_search::RepeatedSearch, search::Search,
+    search_phases::SearchPhase, shard_reader::ShardReader,
 };
 
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
 pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) storage: Arc<StorageContext>,
+    pub(crate) plan_lengths: PlanLengths,
 }
 
 impl QueryExecutor {
@@ -21,6 +22,10 @@ impl QueryExecutor {
         reader.register_operation::<SearchPhase>();
         reader.register_operation::<Search>();
         reader.register_operation::<RepeatedSearch>();
-        Arc::new(Self { reader, storage })
+        Arc::new(Self {
+            reader,
+            storage,
+            plan_lengths: PlanLengths::default(),
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! Runs each page of a client's request in phases if it can, and otherwise on each group alone.
 
-use liveshard_model::ScoredRecord;
-use liveshard_query::SearchRequest;
+use liveshard_model::{ScoredRecord, limits::ResultSize};
+use liveshard_query::{PageMerge, SearchRequest};
 use liveshard_routing::{CollectionResult, ResolvedCollection};
 
 use crate::{
@@ -22,12 +22,15 @@ pub(crate) async fn run_searches(
     let (reader, collection) = (&executor.reader, &resolved.collection);
     let (mut merges, mut other_requests, mut other_counts) = (Vec::new(), Vec::new(), Vec::new());
     let (mut requests, mut pages_have_phases) = (requests.into_iter(), Vec::new());
+    let mut classes = Vec::new();
     for &search_count in search_counts {
         let page = Vec::from_iter(requests.by_ref().take(search_count));
         let page_has_phases = has_phases(executor, collection, &page[0]);
         pages_have_phases.push(page_has_phases);
         if page_has_phases {
-            merges.push(plan_page(executor, collection, &page).await?);
+            let (merge, class) = plan_page(executor, collection, &page).await?;
+            merges.push(merge);
+            classes.push(class);
             tokio::task::coop::consume_budget().await;
         } else {
             other_requests.extend(page);
@@ -42,8 +45,14 @@ pub(crate) async fn run_searches(
     if merges.is_empty() {
         return Ok(other_rankings);
     }
-    let pages = Box::pin(search_in_phases(reader, resolved, merges)).await?;
-    let (mut pages, mut other_rankings) = (pages.into_iter(), other_rankings.into_iter());
+    Box::pin(search_in_phases(reader, resolved, &mut merges)).await?;
+    for (merge, class) in merges.iter().zip(classes) {
+        if let Some(class) = class {
+            (executor.plan_lengths).record_usage(class, merge.get_plan_usage());
+        }
+    }
+    let mut pages = merges.into_iter().map(PageMerge::into_hits);
+    let mut other_rankings = other_rankings.into_iter();
     let mut rankings = Vec::new();
     for (&search_count, page_has_phases) in search_counts.iter().zip(pages_have_phases) {
         match page_has_phases {
@@ -51,5 +60,8 @@ pub(crate) async fn run_searches(
             false => rankings.extend(other_rankings.by_ref().take(search_count)),
         }
     }
+    // Each read has checked only its own records.
+    let result_size = ResultSize::default();
+    (rankings.iter()).try_for_each(|hits| result_size.add_scored_records(hits))?;
     Ok(rankings)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use liveshard_model::{Error, NodeId, Result, ScoredRecord, limits::ResultSize};
+use liveshard_model::{Error, NodeId, Result, limits::ResultSize};
 use liveshard_query::{GroupedViews, PageMerge, PageOutput, PageRequest, ViewOrigin, serve_page};
 use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::Runtime;
@@ -62,16 +62,16 @@ impl ReadOperation for SearchPhase {
     }
 }
 
-/// Returns the rankings of each of `pages`. Those of one page show each shard at the same instant.
+/// Runs the rounds of `pages` until their hits are complete.
 pub(crate) async fn search_in_phases(
     reader: &ShardReader,
     resolved: &ResolvedCollection,
-    mut pages: Vec<PageMerge>,
-) -> CollectionResult<Vec<Vec<Vec<ScoredRecord>>>> {
+    pages: &mut [PageMerge],
+) -> CollectionResult<()> {
     loop {
-        let reads = plan_reads(&mut pages, reader.transport.get_node_id());
+        let reads = plan_reads(pages, reader.transport.get_node_id());
         if reads.is_empty() {
-            break;
+            return Ok(());
         }
         if reads.iter().any(|read| read.1.scanned_origin.is_some()) {
             reader
@@ -103,11 +103,6 @@ pub(crate) async fn search_in_phases(
             }
         }
     }
-    let pages = Vec::from_iter(pages.into_iter().map(PageMerge::into_hits));
-    // Each read has checked only its own records.
-    let result_size = ResultSize::default();
-    (pages.iter().flatten()).try_for_each(|hits| result_size.add_scored_records(hits))?;
-    Ok(pages)
 }
 
 /// Returns the reads of the next round, each with the indexes of its pages.

@@ -10,7 +10,9 @@ use liveshard_routing::{get_codebook, get_local_replica};
 use liveshard_runtime::request_scope::announce_cost;
 use liveshard_shard_map::Collection;
 
-use crate::{query_executor::QueryExecutor, shard_groups::has_several_groups};
+use crate::{
+    plan_lengths::SearchClass, query_executor::QueryExecutor, shard_groups::has_several_groups,
+};
 
 /// Up to this many nodes read their likely hits in the first phase, which saves a round trip.
 const MAX_SINGLE_PHASE_NODE_COUNT: usize = 4;
@@ -34,20 +36,18 @@ pub(crate) fn has_phases(
         && ScoreScale::new(request.distance, &request.vector).is_monotonic()
 }
 
-/// `requests` are the searches of one page, by ascending depth.
+/// `requests` are the searches of one page, by ascending depth. The class is that of its probe plan.
 pub(crate) async fn plan_page(
     executor: &QueryExecutor,
     collection: &Collection,
     requests: &[SearchRequest],
-) -> Result<PageMerge> {
+) -> Result<(PageMerge, Option<SearchClass>)> {
     let deepest = requests.last().expect("a page has a search");
     let node_count = (executor.reader.read_router).estimate_node_count(&collection.config);
-    Ok(PageMerge::new(
-        requests,
-        collection.shards.len(),
-        plan_probes(executor, collection, deepest).await?,
-        node_count <= MAX_SINGLE_PHASE_NODE_COUNT,
-    ))
+    let (probe_plan, class) = plan_probes(executor, collection, deepest).await?.unzip();
+    let sends_vector = node_count <= MAX_SINGLE_PHASE_NODE_COUNT;
+    let merge = PageMerge::new(requests, collection.shards.len(), probe_plan, sends_vector);
+    Ok((merge, class))
 }
 
 /// Returns `None` if this node lacks the codebook. A plan changes only the cost of a search.
@@ -55,7 +55,7 @@ async fn plan_probes(
     executor: &QueryExecutor,
     collection: &Collection,
     request: &SearchRequest,
-) -> Result<Option<CodebookPlan>> {
+) -> Result<Option<(CodebookPlan, SearchClass)>> {
     let stored = get_codebook(&executor.storage, collection, &request.vector_name);
     let Some(stored) = stored.filter(|stored| stored.get_codebook().is_consistent()) else {
         return Ok(None);
@@ -66,18 +66,16 @@ async fn plan_probes(
     let local_replica = (collection.shards.iter())
         .filter(|shard| shard.find_replica(own_id).is_some())
         .find_map(|shard| get_local_replica(&reader.server.reconciler, shard.key));
-    let plan = match local_replica {
-        // Ids are hashed to shards, so one of them is a sample of all.
-        Some(replica) => {
-            let view = replica.get_store().load_view();
-            let match_count = estimate_match_count(&reader.runtime, view, &request.filter).await?;
-            let total_count = (match_count * collection.shards.len() as f64) as u64;
-            let depth = request.scope.map_or(request.limit, |scope| scope.limit);
-            codebook.plan_probes_for(&request.vector, total_count, depth)
-        }
-        None => codebook.plan_probes(&request.vector),
-    };
-    Ok(Some((stored.get_hash(), plan).into()))
+    let mut match_count = None;
+    // Ids are hashed to shards, so one of them is a sample of all.
+    if let Some(replica) = local_replica.filter(|_| !request.filter.is_empty()) {
+        let view = replica.get_store().load_view();
+        match_count = Some(estimate_match_count(&reader.runtime, view, &request.filter).await?);
+    }
+    let class = SearchClass::new(stored.get_hash(), request, match_count);
+    let list_count = executor.plan_lengths.get_list_count(class);
+    let plan = codebook.plan_list_count(&request.vector, list_count);
+    Ok(Some(((stored.get_hash(), plan).into(), class)))
 }
 
 fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {

@@ -273,7 +273,7 @@ pub fn search_postings(
         Scanner::new(codebook, &query, &sources, pool, filter)
     };
     let mut scanner = create_scanner(effort);
-    let mut ranking = ListRanking::new(codebook, &query, &plan.lists);
+    let mut ranking = ListRanking::new(codebook, &query, &plan);
     let prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns);
     let find_own_list =
         || (plan.own_list).unwrap_or_else(|| codebook.find_own_list(request.query, &query));

@@ -1,9 +1,13 @@
 //! The work of a search that depends only on the query and the codebook, done once for all shards.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
+
 use serde::{Deserialize, Serialize};
 
 use super::effort::{compute_query_metric_deviation, is_sparse_query};
-use super::probe::estimate_probe_count;
 use crate::Codebook;
 use crate::centroids::ScoredList;
 use crate::encoding::{NEAREST_LIST_COUNT, find_nearest_lists};
@@ -13,15 +17,12 @@ use crate::space::{PackedQuery, Query};
 /// Enough for most unfiltered searches of up to a few million points.
 const DEFAULT_LIST_COUNT: usize = 80;
 
-/// Bounds the size of a plan, which takes 6 to 7 bytes per list.
-const MAX_LIST_COUNT: usize = 2560;
-
 /// After its first batch, a ranking grows by at least this many lists, and then doubles.
 const MIN_BATCH_LEN: usize = 28;
 
 /// All that a search needs to know about a query under one codebook. A search returns the same
 /// candidates with any plan for its query, or with none.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbePlan {
     pub(super) query: PackedQuery,
     /// See `is_sparse_query`.
@@ -32,6 +33,15 @@ pub struct ProbePlan {
     pub(super) own_list: Option<ScoredList>,
     /// A prefix of the query's `ListRanking`.
     pub(super) lists: Vec<ScoredList>,
+    #[serde(skip)]
+    shortfall_count: Arc<AtomicU32>,
+}
+
+impl ProbePlan {
+    /// Returns how many searches have needed more lists than the plan has, since the previous call.
+    pub fn take_shortfall_count(&self) -> u32 {
+        self.shortfall_count.swap(0, Relaxed)
+    }
 }
 
 /// The plan that releases up to 0.3.0 send with a search. Later ones ignore it.
@@ -46,13 +56,6 @@ impl Codebook {
         self.plan_list_count(vector, DEFAULT_LIST_COUNT)
     }
 
-    /// Plans a search for `limit` of about `match_count` vectors, counted over all shards. Wrong
-    /// numbers cost only time.
-    pub fn plan_probes_for(&self, vector: &[f32], match_count: u64, limit: usize) -> ProbePlan {
-        let list_count = estimate_probe_count(self, match_count, limit);
-        self.plan_list_count(vector, list_count.min(MAX_LIST_COUNT))
-    }
-
     /// Whether `plan` has the sizes of a plan of this codebook. A search with another one may panic.
     pub fn accepts_plan(&self, plan: &ProbePlan) -> bool {
         let mut lists = plan.lists.iter().chain(&plan.own_list);
@@ -61,12 +64,17 @@ impl Codebook {
             && lists.all(|scored| (scored.list as usize) < self.get_list_count())
     }
 
-    fn plan_list_count(&self, vector: &[f32], list_count: usize) -> ProbePlan {
+    /// Plans at least `list_count` lists, of 6 to 7 bytes each. A wrong count costs only time.
+    pub fn plan_list_count(&self, vector: &[f32], list_count: usize) -> ProbePlan {
         let plan = self.plan_query(vector);
         let query = self.unpack_query(&plan);
+        let mut ranking = ListRanking::new(self, &query, &plan);
+        ranking.get_prefix(list_count);
+        let lists = ranking.ranked_lists;
+        plan.take_shortfall_count();
         ProbePlan {
             own_list: (query.is_dot).then(|| self.find_own_list(vector, &query)),
-            lists: (ListRanking::new(self, &query, &[]).get_prefix(list_count)).to_vec(),
+            lists,
             ..plan
         }
     }
@@ -79,6 +87,7 @@ impl Codebook {
             metric_deviation: compute_query_metric_deviation(&self.space, vector),
             own_list: None,
             lists: Vec::new(),
+            shortfall_count: Arc::default(),
         }
     }
 
@@ -103,18 +112,18 @@ impl Codebook {
 pub struct ListRanking<'a> {
     codebook: &'a Codebook,
     query: &'a Query,
-    planned_lists: &'a [ScoredList],
-    /// Exists once a search has needed more than `planned_lists`, which it ranks again.
+    plan: &'a ProbePlan,
+    /// Exists once a search has needed more than the lists of `plan`, which it ranks again.
     ranker: Option<ListRanker<'a>>,
     ranked_lists: Vec<ScoredList>,
 }
 
 impl<'a> ListRanking<'a> {
-    pub fn new(codebook: &'a Codebook, query: &'a Query, planned_lists: &'a [ScoredList]) -> Self {
+    pub fn new(codebook: &'a Codebook, query: &'a Query, plan: &'a ProbePlan) -> Self {
         Self {
             codebook,
             query,
-            planned_lists,
+            plan,
             ranker: None,
             ranked_lists: Vec::new(),
         }
@@ -124,11 +133,13 @@ impl<'a> ListRanking<'a> {
     pub fn get_prefix(&mut self, count: usize) -> &[ScoredList] {
         let count =
             count.min(self.codebook.get_list_count() - self.codebook.length_thresholds.len());
-        if count <= self.planned_lists.len() {
-            return &self.planned_lists[..count];
+        if count <= self.plan.lists.len() {
+            return &self.plan.lists[..count];
         }
-        let ranker =
-            (self.ranker).get_or_insert_with(|| ListRanker::new(&self.codebook.table, self.query));
+        let ranker = self.ranker.get_or_insert_with(|| {
+            self.plan.shortfall_count.fetch_add(1, Relaxed);
+            ListRanker::new(&self.codebook.table, self.query)
+        });
         while self.ranked_lists.len() < count {
             let batch_len = match self.ranked_lists.len() {
                 // As in encoding, so that the first list of a stored vector is its own.

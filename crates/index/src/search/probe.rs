@@ -8,7 +8,6 @@ use super::AbandonReason;
 use super::centroid_range::CentroidRange;
 use super::neighborhood::Neighborhood;
 use super::plan::ListRanking;
-use super::pool::EXTRA_SAMPLE_COUNT;
 use super::runs::RunReader;
 use super::scanner::Scanner;
 use crate::Codebook;
@@ -81,13 +80,6 @@ fn choose_first_probe_count(
     let list_count = codebook.get_list_count() as f32;
     let spread = list_count.powf(0.25) * (0.5 * list_count * sample_fraction).powf(0.33);
     (MIN_PROBE_COUNT.max((0.12 * spread / late_fraction) as usize)).min(codebook.get_list_count())
-}
-
-/// Returns a number of lists that most searches for `limit` of `match_count` vectors do not exceed.
-pub fn estimate_probe_count(codebook: &Codebook, match_count: u64, limit: usize) -> usize {
-    let sample_fraction = limit.saturating_add(EXTRA_SAMPLE_COUNT) as f32 / match_count as f32;
-    // Four rounds.
-    choose_first_probe_count(codebook, codebook.effort.late_fraction, sample_fraction) * 27 / 8
 }
 
 /// How a search continues after `Prober::probe_lists`.

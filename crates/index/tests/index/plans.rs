@@ -19,8 +19,8 @@ fn serialized_plan_of_any_length_replaces_the_query() {
             try_find_candidates(codebook, &request, &shards, &get_row_as_id, None, u64::MAX)
         };
         let plans = Vec::from_iter(fixture.dataset.queries.iter().flat_map(|query| {
-            [u64::MAX, 90_000, 100].map(|match_count| {
-                let bytes = postcard::to_stdvec(&codebook.plan_probes_for(query, match_count, 10));
+            [0, 30, 2_000].map(|list_count| {
+                let bytes = postcard::to_stdvec(&codebook.plan_list_count(query, list_count));
                 (
                     query,
                     postcard::from_bytes::<ProbePlan>(&bytes.unwrap()).unwrap(),

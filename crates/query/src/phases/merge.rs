@@ -34,8 +34,17 @@ pub struct PageMerge {
     /// They cover each shard once. Empty if all shards must be scanned.
     parts: Vec<Part>,
     round_count: usize,
+    plan_usage: PlanUsage,
     /// The hits of each ranking, once all are complete.
     hits: Option<Vec<Vec<Position>>>,
+}
+
+/// How well the lists of a probe plan have sufficed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PlanUsage {
+    pub group_count: usize,
+    /// How many scans have needed more lists, and ranked them again.
+    pub shortfall_count: usize,
 }
 
 /// One node's shards, as of one instant each.
@@ -90,6 +99,7 @@ impl PageMerge {
             probe_plan,
             parts: Vec::new(),
             round_count: 0,
+            plan_usage: PlanUsage::default(),
             hits: None,
         }
     }
@@ -209,7 +219,17 @@ impl PageMerge {
                     continue;
                 }
                 (PageOutcome::NeedsVector, _) => Vec::new(),
-                (PageOutcome::Scanned(scans), _) if scans.len() == self.query.rankings.len() => {
+                (
+                    PageOutcome::Scanned {
+                        scans,
+                        shortfall_count,
+                    },
+                    _,
+                ) if scans.len() == self.query.rankings.len() => {
+                    if self.round_count == 1 {
+                        self.plan_usage.group_count += scans[0].group_limits.len();
+                        self.plan_usage.shortfall_count += shortfall_count as usize;
+                    }
                     scans
                 }
                 _ => {
@@ -226,6 +246,11 @@ impl PageMerge {
             });
         }
         Ok(())
+    }
+
+    /// Returns the usage in the first round.
+    pub fn get_plan_usage(&self) -> PlanUsage {
+        self.plan_usage
     }
 
     /// Returns the hits of each ranking. `plan_round` must have returned no request.

@@ -20,7 +20,7 @@ use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 
 use crate::{GroupedViews, SearchRequest, ViewOrigin};
-pub use merge::PageMerge;
+pub use merge::{PageMerge, PlanUsage};
 
 /// A plan, and the hash of its codebook.
 pub type CodebookPlan = Arc<(ContentHash, ProbePlan)>;
@@ -100,8 +100,12 @@ pub struct PageOutput(PageOutcome);
 
 #[derive(Serialize, Deserialize)]
 enum PageOutcome {
-    /// One for each ranking.
-    Scanned(Vec<RankingScan>),
+    Scanned {
+        /// One for each ranking.
+        scans: Vec<RankingScan>,
+        /// See `PlanUsage`.
+        shortfall_count: u32,
+    },
     /// One for each of the `CandidateReads::points` of each ranking.
     Rescored(Vec<Vec<ExactValues>>),
     /// A group cannot be scanned with the probe plan alone.
@@ -157,7 +161,7 @@ fn find_nth_highest(values: impl Iterator<Item = f32>, rank: usize) -> f32 {
 impl PageOutput {
     pub fn measure_size(&self, size: &ResultSize) -> Result<()> {
         match &self.0 {
-            PageOutcome::Scanned(scans) => scans.iter().try_for_each(|scan| {
+            PageOutcome::Scanned { scans, .. } => scans.iter().try_for_each(|scan| {
                 size.add_memory_bytes(size_of_val(&*scan.candidates));
                 let values = scan.candidates.iter().flat_map(|entry| &entry.exact);
                 size.add_records(values.filter_map(|exact| exact.record.as_deref()))
@@ -188,8 +192,12 @@ pub async fn serve_page(
             return Ok(PageOutput(PageOutcome::Rescored(values)));
         }
     }
-    let scans = scan::scan_groups(runtime, views, request).await?;
-    Ok(PageOutput(
-        scans.map_or(PageOutcome::NeedsVector, PageOutcome::Scanned),
-    ))
+    let Some(scans) = scan::scan_groups(runtime, views, request).await? else {
+        return Ok(PageOutput(PageOutcome::NeedsVector));
+    };
+    let plan = request.probe_plan.as_deref();
+    Ok(PageOutput(PageOutcome::Scanned {
+        scans,
+        shortfall_count: plan.map_or(0, |(_, plan)| plan.take_shortfall_count()),
+    }))
 }
