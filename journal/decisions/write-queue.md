@@ -35,13 +35,15 @@ Real processes, debug build, single runs on a machine with a load average near 1
 | Then 2.5 MiB/s | All time out nine minutes later | Failures only in the first window of 10 s; then a p99 of 24 to 103 ms |
 | Four upload workers: slowest search | 33 s | 1.04 s; the median is 3 ms |
 
-The searches of 1 s match the delay of a hedge. The likely cause is the one follower that the quorum rule lets fall behind; this was not traced.
+A second run had 103 timeouts, and its last refusal came 10 to 20 s after the burst. Both runs of the upload had a search p99 of 1.02 s.
+In a third, the slow searches that were inspected all went through one node, and took the 1 s after which a read is repeated elsewhere. That node had handed over a
+leadership 8 s earlier, so it is probably the follower that the quorum rule lets fall behind, even with equal disks. Routing by lag must cover that case.
 
 Simulated disks of 2 MiB/s, at twice the rate of 12 closed loops, with a client timeout of 5 s:
 
 | Shards | Successful writes/s before | Now |
 | --- | --- | --- |
-| 1 | 23.5 of 28.2 (one window of 40 s) | 28.5 of 30.0 |
+| 1 | 24.3 of 28.5 | 28.5 of 30.0 |
 | 12 | Not measured | 60.6 of 52.0 |
 
 ## What failed
