@@ -23,6 +23,8 @@ per deleted backup, and a full upload if the parent is deleted just before the p
 `object_store` follows HTTP redirects and has no option against it, so the server supplies its own
 HTTP client (F25).
 
+Sizes of tens of terabytes are in [large backups](large-backups.md).
+
 ## Measurements
 
 200,000 points of 256 dimensions, 4 shards, 3 replicas, 4 nodes. A full backup has 266 MB. A

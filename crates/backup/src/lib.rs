@@ -9,11 +9,14 @@ mod archive;
 mod checkpoint_archive;
 mod format;
 mod index;
+mod object_stream;
 mod plan;
 mod protocol;
 mod reader;
 mod repository;
 mod store;
+mod summary;
+mod verification;
 
 pub use archive::{ArchiveReader, compute_checksum, stream_archive};
 pub use checkpoint_archive::stream_checkpoint_archive;
@@ -23,6 +26,7 @@ pub use protocol::get_directory;
 pub use reader::SnapshotReader;
 pub use repository::Repository;
 pub use store::BackupStore;
+pub use summary::BackupSummary;
 
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
-use liveshard_model::{BackupInfo, ContentHash, NodeId, ShardId};
+use liveshard_model::{BackupInfo, ContentHash, Error, NodeId, Result, ShardId};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 
-use crate::{SnapshotIndex, format::PLAN_FORMAT};
+use crate::{BackupSummary, SnapshotIndex, format::PLAN_FORMAT};
 
 #[derive(Clone, Debug)]
 pub struct BackupPlan {
@@ -32,13 +32,10 @@ impl BackupPlan {
         self.files[&hash].1 == self.name
     }
 
-    /// Returns the timestamp in the name of the oldest backup that uploaded one of `files`. It sorts
-    /// by time, and never decreases from a parent to its increment.
-    pub(crate) fn get_oldest_upload_time(&self) -> Option<String> {
-        const TIMESTAMP_LENGTH: usize = "YYYY-MM-DD-hh-mm-ss".len();
-        let timestamps =
-            (self.files.values()).filter_map(|(_, uploader)| uploader.get(..TIMESTAMP_LENGTH));
-        timestamps.min().map(str::to_owned)
+    pub(crate) fn require_uploader(&self, hash: ContentHash) -> Result<&str> {
+        let uploader = self.files.get(&hash).map(|(_, uploader)| uploader.as_str());
+        uploader
+            .ok_or_else(|| Error::NotFound(format!("Backup `{}` has no file {hash}", self.name)))
     }
 
     pub fn to_contents(&self) -> SnapshotContents {
@@ -51,21 +48,6 @@ impl BackupPlan {
     }
 
     pub fn to_info(&self, is_complete: bool) -> BackupInfo {
-        let uploaded_files = self
-            .files
-            .values()
-            .filter(|(_, uploader)| *uploader == self.name);
-        let uploaded_bytes = uploaded_files.map(|(size_bytes, _)| size_bytes).sum();
-        BackupInfo {
-            name: self.name.clone(),
-            collection_name: self.index.collection_name.clone(),
-            creation_time: self.index.creation_time,
-            is_complete,
-            shard_count: self.index.config.shard_count,
-            point_count: self.point_count,
-            size_bytes: self.files.values().map(|(size_bytes, _)| size_bytes).sum(),
-            uploaded_bytes,
-            remaining_bytes: if is_complete { 0 } else { uploaded_bytes },
-        }
+        BackupSummary::from_plan(self).into_info(is_complete)
     }
 }

@@ -16,7 +16,7 @@ use liveshard_transfer::{ChunkSource, stream_chunks};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
-use crate::Repository;
+use crate::{Repository, verification::verify_object};
 
 pub(crate) const SNAPSHOTS_DIRECTORY: &str = "snapshots";
 
@@ -95,6 +95,8 @@ pub(crate) fn register_handlers(repository: &Repository) {
     transport.register_handler(move |_, request| upload_file(handler.clone(), request));
     let handler = repository.clone();
     transport.register_handler(move |_, request| repair_shared_file(handler.clone(), request));
+    let handler = repository.clone();
+    transport.register_handler(move |_, request| verify_object(handler.clone(), request));
 }
 
 async fn read_range(Repository { runtime, .. }: Repository, request: ReadRange) -> Result<Bytes> {

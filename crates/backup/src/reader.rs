@@ -1,15 +1,15 @@
-//! Reads and verifies the files of one snapshot or backup.
+//! Reads the files of one snapshot or backup.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use liveshard_model::{ByteStream, Error, Result, ShardId};
+use liveshard_model::{ByteStream, Result, ShardId};
 use liveshard_runtime::Runtime;
 use liveshard_storage::{CheckpointReader, FileDescriptor, Manifest};
 use liveshard_transfer::{ChunkSource, stream_chunks};
 
-use crate::{SnapshotIndex, index::verify_hash, list_files};
+use crate::{SnapshotIndex, list_files};
 
 pub struct SnapshotReader {
     pub index: SnapshotIndex,
@@ -42,31 +42,6 @@ impl SnapshotReader {
             .collect()
     }
 
-    /// Reads every file, and returns one message per missing or corrupt one.
-    pub async fn verify_files(&self) -> Result<Vec<String>> {
-        let mut messages = Vec::new();
-        let mut record_error = |shard_id, error| match error {
-            Error::Unavailable(_) => Err(error),
-            _ => {
-                messages.push(format!("Shard {shard_id}: {error}"));
-                Ok(())
-            }
-        };
-        let mut manifests = BTreeMap::new();
-        for &shard_id in self.index.manifests.keys() {
-            match self.read_manifest(shard_id).await {
-                Ok(manifest) => drop(manifests.insert(shard_id, manifest)),
-                Err(error) => record_error(shard_id, error)?,
-            }
-        }
-        for file in list_files(&manifests) {
-            if let Err(error) = self.verify_file(file.shard_ids[0], &file.descriptor).await {
-                record_error(file.shard_ids[0], error)?;
-            }
-        }
-        Ok(messages)
-    }
-
     pub(crate) fn stream_file(&self, shard_id: ShardId, file: &FileDescriptor) -> ByteStream {
         stream_chunks(&self.runtime, &self.sources[&shard_id], file, 0).boxed()
     }
@@ -95,13 +70,5 @@ impl SnapshotReader {
             manifest,
             read_suffix: Box::new(read_suffix),
         })
-    }
-
-    async fn verify_file(&self, shard_id: ShardId, file: &FileDescriptor) -> Result<()> {
-        let (mut chunks, mut hasher) = (self.stream_file(shard_id, file), blake3::Hasher::new());
-        while let Some(chunk) = chunks.try_next().await? {
-            hasher.update(&chunk);
-        }
-        verify_hash(file, &hasher)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     io,
     path::Path,
     sync::{Arc, Weak},
@@ -26,6 +27,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     BackupOptions, BackupPlan, BackupStore, SnapshotIndex, SnapshotReader,
     protocol::{self, HolderSource, RepairSharedFile, SNAPSHOTS_DIRECTORY, UploadFile, WriteRange},
+    store::BackupSource,
 };
 
 pub(crate) const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
@@ -122,12 +124,7 @@ impl Repository {
             }
             FileLocation::Backup { name } => {
                 let source = self.require_store()?.open_backup(name).await?;
-                sources.extend(
-                    index
-                        .manifests
-                        .keys()
-                        .map(|&shard_id| (shard_id, source.clone())),
-                );
+                return Ok(self.create_backup_reader(index, &source));
             }
         }
         Ok(SnapshotReader {
@@ -135,6 +132,19 @@ impl Repository {
             index,
             sources,
         })
+    }
+
+    pub(crate) fn create_backup_reader(
+        &self,
+        index: SnapshotIndex,
+        source: &Arc<BackupSource>,
+    ) -> SnapshotReader {
+        let sources = (index.manifests.keys()).map(|&shard_id| (shard_id, source.clone() as _));
+        SnapshotReader {
+            runtime: self.runtime.clone(),
+            sources: sources.collect(),
+            index,
+        }
     }
 
     /// Durably adds `checkpoint` to the local files of a snapshot, and returns its manifest file.
@@ -269,20 +279,26 @@ impl Repository {
 
     /// Fails with `Error::Unavailable` if no response arrives from a current member.
     pub async fn call_holder<R: Rpc>(&self, holder_id: NodeId, request: &R) -> Result<R::Response> {
+        let call = timeout(CALL_TIMEOUT, self.call_without_timeout(holder_id, request));
+        call.await.unwrap_or_else(|_| {
+            let cause = format!("no response within {CALL_TIMEOUT:?}");
+            Err(create_call_error::<R>(holder_id, cause))
+        })
+    }
+
+    /// Like `call_holder`, for a request whose handler has its own timeout.
+    pub async fn call_without_timeout<R: Rpc>(
+        &self,
+        holder_id: NodeId,
+        request: &R,
+    ) -> Result<R::Response> {
         if self.cluster.load_map().is_node_removed(holder_id) {
             return Err(Error::Internal(format!(
                 "Peer {holder_id} held files of the snapshot, and has left the cluster"
             )));
         }
-        let cause = match timeout(CALL_TIMEOUT, self.transport.call(holder_id, request)).await {
-            Ok(Ok(response)) => return Ok(response),
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no response within {CALL_TIMEOUT:?}"),
-        };
-        Err(Error::Unavailable(format!(
-            "{} failed on peer {holder_id}: {cause}",
-            R::NAME
-        )))
+        let result = self.transport.call(holder_id, request).await;
+        result.map_err(|error| create_call_error::<R>(holder_id, error))
     }
 
     /// Like `call_holder`, but also fails once the disk of `holder_id` counts as hung.
@@ -303,10 +319,7 @@ impl Repository {
         tokio::select! {
             biased;
             result = self.call_holder(holder_id, request) => result,
-            () = wait_for_hung_disk => Err(Error::Unavailable(format!(
-                "{} failed on peer {holder_id}: its disk does not respond",
-                R::NAME
-            ))),
+            () = wait_for_hung_disk => Err(create_call_error::<R>(holder_id, "its disk does not respond")),
         }
     }
 
@@ -367,6 +380,10 @@ impl Repository {
             .await?;
         Ok(plan.map(|plan| plan.to_contents()))
     }
+}
+
+fn create_call_error<R: Rpc>(holder_id: NodeId, cause: impl Display) -> Error {
+    Error::Unavailable(format!("{} failed on peer {holder_id}: {cause}", R::NAME))
 }
 
 #[async_trait]

@@ -4,7 +4,8 @@
 //! - `plans/<name>` lists every object that the backup needs. It is written before any of them.
 //! - `files/<name>/<hash>` is a file that the backup uploaded. A backup that shares it reads it, and
 //!   writes the same content again if it is damaged.
-//! - `completed/<name>` is written after the last file.
+//! - `completed/<name>` is written after the last file. From cluster version 4 it holds a summary of
+//!   the plan. Earlier releases leave it empty, and never read it.
 //! - `deleted/<name>` is a permanent tombstone, which overrides the other objects.
 //! - `damaged/<name>` records a failed read in a backup that needs files of `name`. A reader may end
 //!   at its first error, so all those files are suspect, and no later backup shares one.
@@ -14,11 +15,18 @@
 //! either the backup sees the tombstone, or the deletion sees the plan. A file that no plan needs
 //! is never needed again, which makes a delayed removal harmless. See `journal/decisions/backup-store.md`.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use liveshard_model::{
     BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result, limits::Limit,
 };
@@ -27,7 +35,7 @@ use liveshard_transfer::ChunkSource;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
 use tokio::time::error::Elapsed;
 
-use crate::{index::verify_hash, plan::BackupPlan};
+use crate::{BackupPlan, BackupSummary, object_stream::stream_object};
 
 const PLANS_PREFIX: &str = "plans";
 const FILES_PREFIX: &str = "files";
@@ -44,7 +52,8 @@ const NAME_BYTE_COUNT: Limit = Limit {
 /// Bounds the memory of one upload. S3 requires at least 5 MiB.
 const PART_BYTES: usize = 8 << 20;
 const PARALLEL_REQUEST_COUNT: usize = 16;
-const PARALLEL_CHUNK_COUNT: usize = 4;
+/// The decoded plan of a 40 TB backup takes about 60 MB.
+const PARALLEL_PLAN_COUNT: usize = 2;
 const MAX_SCAN_ATTEMPT_COUNT: u32 = 10;
 
 /// Several clusters may share one store. Clones are cheap.
@@ -77,12 +86,9 @@ impl BackupStore {
     /// Streams an archive that an operator has put in the root of the store.
     pub async fn read_archive(&self, name: &str) -> Result<ByteStream> {
         check_name_length(name)?;
-        let object = self
-            .objects
-            .get(&Path::from_iter([name]))
-            .await
-            .map_err(convert_error)?;
-        Ok(object.into_stream().map_err(convert_error).boxed())
+        let result = stream_object(&self.objects, &Path::from_iter([name])).await;
+        let (_, content) = result.map_err(convert_error)?;
+        Ok(content.map_err(convert_error).boxed())
     }
 
     /// Includes incomplete backups, and reads no plan.
@@ -90,13 +96,13 @@ impl BackupStore {
         self.list_names(PLANS_PREFIX).await
     }
 
-    /// Omits a backup whose plan cannot be decoded.
+    /// Omits a backup that has neither a valid summary nor a valid plan.
     pub async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
         let mut backups = Vec::new();
-        for (plan, is_complete) in self.list_valid_plans().await? {
-            let mut info = plan.to_info(is_complete);
+        for (summary, is_complete) in self.list_summaries().await? {
+            let mut info = summary.into_info(is_complete);
             if !is_complete {
-                let prefix = Path::from_iter([FILES_PREFIX, &plan.name]);
+                let prefix = Path::from_iter([FILES_PREFIX, &info.name]);
                 let mut objects = self.objects.list(Some(&prefix));
                 while let Some(object) = objects.try_next().await.map_err(convert_error)? {
                     info.remaining_bytes = info.remaining_bytes.saturating_sub(object.size);
@@ -117,16 +123,22 @@ impl BackupStore {
         cluster_id: ClusterId,
         collection_name: &str,
     ) -> Result<Option<BackupPlan>> {
-        let plans = self.list_valid_plans().await?.into_iter();
-        let plans = plans.filter(|(plan, is_complete)| {
-            *is_complete && plan.index.collection_name == collection_name
+        let mut summaries = self.list_summaries().await?;
+        summaries.retain(|(summary, is_complete)| {
+            *is_complete && summary.collection_name == collection_name
         });
-        Ok(plans.map(|(plan, _)| plan).max_by_key(|plan| {
+        summaries.sort_by_cached_key(|(summary, _)| {
             (
-                plan.index.cluster_id == cluster_id,
-                plan.get_oldest_upload_time(),
+                summary.cluster_id == cluster_id,
+                summary.oldest_upload_time.clone(),
             )
-        }))
+        });
+        for (summary, _) in summaries.iter().rev() {
+            if let Some(plan) = self.read_valid_plan(&summary.name).await? {
+                return Ok(Some(plan));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn read_complete_plan(&self, name: &str) -> Result<BackupPlan> {
@@ -211,9 +223,9 @@ impl BackupStore {
     }
 
     /// Call it after `check_files`. It is idempotent, and the backup may be complete after an error.
-    pub async fn complete_backup(&self, name: &str) -> Result<()> {
-        self.write_object(COMPLETED_PREFIX, name, Bytes::new())
-            .await?;
+    pub async fn complete_backup(&self, name: &str, summary: Option<&BackupSummary>) -> Result<()> {
+        let content = summary.map(BackupSummary::to_bytes).unwrap_or_default();
+        self.write_object(COMPLETED_PREFIX, name, content).await?;
         let result = self.require_no_tombstone(name).await;
         if matches!(result, Err(Error::NotFound(_))) {
             // Removes the objects that were written after the operator's deletion.
@@ -249,7 +261,7 @@ impl BackupStore {
         )))
     }
 
-    pub(crate) async fn open_backup(&self, name: &str) -> Result<Arc<dyn ChunkSource>> {
+    pub(crate) async fn open_backup(&self, name: &str) -> Result<Arc<BackupSource>> {
         let plan = self.read_complete_plan(name).await?;
         Ok(Arc::new(BackupSource {
             store: self.clone(),
@@ -285,14 +297,14 @@ impl BackupStore {
     ) -> Result<()> {
         self.require_no_tombstone(name).await?;
         let path = get_file_path(uploader, file.hash);
-        let Err(error) = self.verify_object(&path, file).await else {
+        let Err(error) = self.verify_object(uploader, file).await else {
             return Ok(());
         };
         self.require_no_tombstone(name).await?;
         tracing::warn!(%path, %error, "replacing a damaged object in the backup store");
         let repair = async {
             self.write_file(uploader, file, open_chunks()).await?;
-            self.verify_object(&path, file).await
+            self.verify_object(uploader, file).await
         };
         let result = repair.await;
         if result.is_err() {
@@ -303,15 +315,30 @@ impl BackupStore {
         result
     }
 
-    async fn verify_object(&self, path: &Path, file: &FileDescriptor) -> Result<()> {
-        let mut chunks = stream::iter(0..file.get_chunk_count())
-            .map(|index| self.objects.get_range(path, file.get_chunk_range(index)))
-            .buffered(PARALLEL_CHUNK_COUNT);
-        let mut hasher = blake3::Hasher::new();
-        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
-            hasher.update(&chunk);
+    /// Records no damage.
+    pub(crate) async fn verify_object(&self, uploader: &str, file: &FileDescriptor) -> Result<()> {
+        let path = get_file_path(uploader, file.hash);
+        let result = self.compare_object(&path, file).await;
+        result.map_err(convert_error)?
+    }
+
+    /// The outer error is that of the store, and the inner one describes a difference from `file`.
+    async fn compare_object(
+        &self,
+        path: &Path,
+        file: &FileDescriptor,
+    ) -> object_store::Result<Result<()>> {
+        let (size_bytes, content) = stream_object(&self.objects, path).await?;
+        if size_bytes != file.size_bytes {
+            return Ok(Err(create_size_error(path, size_bytes, file)));
         }
-        verify_hash(file, &hasher)
+        let actual = FileDescriptor::from_stream(content, file.chunk_bytes).await?;
+        Ok(match actual == *file {
+            true => Ok(()),
+            false => Err(Error::Internal(format!(
+                "Object {path} is corrupt: its hash or its checksums differ from those in the manifest"
+            ))),
+        })
     }
 
     async fn write_file(
@@ -369,8 +396,8 @@ impl BackupStore {
     }
 
     async fn list_damage_markers(&self) -> Result<BTreeSet<Path>> {
-        let objects = self.list_objects(DAMAGED_PREFIX).await?;
-        Ok(objects.into_iter().map(|(_, path)| path).collect())
+        let paths = self.stream_objects(DAMAGED_PREFIX).map_ok(|(_, path)| path);
+        paths.try_collect().await
     }
 
     async fn write_damage_markers(&self, plan: &BackupPlan) -> Result<()> {
@@ -409,78 +436,89 @@ impl BackupStore {
 
     /// Returns the objects that only deleted backups need, or `None` if another deletion began
     /// during the scan. A listing is not atomic, so it could miss both a new plan and its parent.
-    async fn find_garbage(&self) -> Result<Option<Vec<Path>>> {
+    async fn find_garbage(&self) -> Result<Option<BTreeSet<Path>>> {
         let deleted_names = self.list_names(DELETED_PREFIX).await?;
-        let mut objects = self.list_objects(FILES_PREFIX).await?;
-        objects.extend(self.list_objects(DAMAGED_PREFIX).await?);
-        // Either object shows that a backup exists, so one incomplete listing loses no file.
-        let mut names = BTreeSet::new();
-        for prefix in [COMPLETED_PREFIX, PLANS_PREFIX] {
-            for (name, path) in self.list_objects(prefix).await? {
-                names.insert(name.clone());
-                objects.push((name, path));
+        let mut garbage_paths = BTreeSet::new();
+        let mut needed_names = BTreeSet::new();
+        for prefix in [FILES_PREFIX, DAMAGED_PREFIX, COMPLETED_PREFIX, PLANS_PREFIX] {
+            let mut objects = self.stream_objects(prefix);
+            while let Some((name, path)) = objects.try_next().await? {
+                if deleted_names.contains(&name) {
+                    garbage_paths.insert(path);
+                } else if [COMPLETED_PREFIX, PLANS_PREFIX].contains(&prefix) {
+                    // Either object shows that a backup exists, so one incomplete listing loses no file.
+                    needed_names.insert(name);
+                }
             }
         }
-        let plans = self.read_plans(&names - &deleted_names).await;
-        if self.list_names(DELETED_PREFIX).await? != deleted_names {
-            return Ok(None);
-        }
-        let mut needed_paths = BTreeSet::new();
-        for (name, plan) in plans {
+        let reads = stream::iter(needed_names).map(|name| async move {
             // A corrupt or missing plan may need any file, so it blocks the removal until its
             // backup is deleted too.
-            let plan = ignore_not_found(plan)?.ok_or_else(|| {
+            ignore_not_found(self.read_plan(&name).await)?.ok_or_else(|| {
                 Error::Internal(format!(
                     "No file was removed, because the plan of backup `{name}` is missing. Repeat \
                      the deletion. If this error remains, delete that backup too"
                 ))
-            })?;
+            })
+        });
+        let scan = reads.buffered(PARALLEL_PLAN_COUNT).try_for_each(|plan| {
             for (hash, (_, uploader)) in plan.files {
-                needed_paths.insert(get_file_path(&uploader, hash));
-                needed_paths.insert(get_marker_path(&uploader));
+                if deleted_names.contains(&uploader) {
+                    garbage_paths.remove(&get_file_path(&uploader, hash));
+                    garbage_paths.remove(&get_marker_path(&uploader));
+                }
             }
+            ready(Ok(()))
+        });
+        let result = scan.await;
+        if self.list_names(DELETED_PREFIX).await? != deleted_names {
+            return Ok(None);
         }
-        objects.retain(|(name, path)| deleted_names.contains(name) && !needed_paths.contains(path));
-        Ok(Some(objects.into_iter().map(|(_, path)| path).collect()))
+        result?;
+        Ok(Some(garbage_paths))
     }
 
-    /// Returns each plan with whether its backup is complete, oldest first.
-    async fn list_valid_plans(&self) -> Result<Vec<(BackupPlan, bool)>> {
-        let completed_names = self.list_names(COMPLETED_PREFIX).await?;
+    /// Returns each summary with whether its backup is complete, oldest first.
+    async fn list_summaries(&self) -> Result<Vec<(BackupSummary, bool)>> {
+        let completed_names = &self.list_names(COMPLETED_PREFIX).await?;
         let deleted_names = self.list_names(DELETED_PREFIX).await?;
         let names = &self.list_names(PLANS_PREFIX).await? - &deleted_names;
-        let mut plans = Vec::new();
-        for (_, result) in self.read_plans(names).await {
-            match result {
-                Ok(plan) => {
-                    let is_complete = completed_names.contains(&plan.name);
-                    plans.push((plan, is_complete));
-                }
-                Err(error @ Error::Unavailable(_)) => return Err(error),
-                Err(error) => tracing::warn!(%error, "ignoring a backup"),
-            }
-        }
-        plans.sort_by_key(|(plan, _)| plan.index.creation_time);
-        Ok(plans)
+        let reads = stream::iter(&names & completed_names).map(|name| async move {
+            let content = ignore_not_found(self.read_object(COMPLETED_PREFIX, &name).await)?;
+            let summary = content.and_then(|content| BackupSummary::from_bytes(&content).ok());
+            Ok::<_, Error>(summary.map(|summary| (name, summary)))
+        });
+        let stored_summaries: Vec<_> = reads.buffered(PARALLEL_REQUEST_COUNT).try_collect().await?;
+        let mut summaries = BTreeMap::from_iter(stored_summaries.into_iter().flatten());
+        let mut remaining_names = names;
+        remaining_names.retain(|name| !summaries.contains_key(name));
+        let reads = stream::iter(remaining_names).map(|name| async move {
+            let plan = self.read_valid_plan(&name).await?;
+            Ok::<_, Error>(plan.map(|plan| (name, BackupSummary::from_plan(&plan))))
+        });
+        let derived_summaries: Vec<_> = reads.buffered(PARALLEL_PLAN_COUNT).try_collect().await?;
+        summaries.extend(derived_summaries.into_iter().flatten());
+        let mut summaries: Vec<_> = (summaries.into_iter())
+            .map(|(name, summary)| (summary, completed_names.contains(&name)))
+            .collect();
+        summaries.sort_by_key(|(summary, _)| summary.creation_time);
+        Ok(summaries)
     }
 
-    async fn read_plans(&self, names: BTreeSet<String>) -> Vec<(String, Result<BackupPlan>)> {
-        let reads = stream::iter(names).map(|name| async move {
-            let plan = self.read_plan(&name).await;
-            (name, plan)
-        });
-        reads.buffered(PARALLEL_REQUEST_COUNT).collect().await
+    /// Returns `None` if the plan is missing or corrupt.
+    async fn read_valid_plan(&self, name: &str) -> Result<Option<BackupPlan>> {
+        match self.read_plan(name).await {
+            Ok(plan) => Ok(Some(plan)),
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "ignoring a backup");
+                Ok(None)
+            }
+        }
     }
 
     async fn read_plan(&self, name: &str) -> Result<BackupPlan> {
-        let read = async {
-            self.objects
-                .get(&Path::from_iter([PLANS_PREFIX, name]))
-                .await?
-                .bytes()
-                .await
-        };
-        let plan = BackupPlan::from_bytes(&read.await.map_err(convert_error)?);
+        let plan = BackupPlan::from_bytes(&self.read_object(PLANS_PREFIX, name).await?);
         plan.map_err(|error| {
             Error::Internal(format!(
                 "Cannot decode the plan of backup `{name}`: {error}"
@@ -498,16 +536,12 @@ impl BackupStore {
     }
 
     async fn list_names(&self, prefix: &str) -> Result<BTreeSet<String>> {
-        Ok(self
-            .list_objects(prefix)
-            .await?
-            .into_iter()
-            .map(|(name, _)| name)
-            .collect())
+        let names = self.stream_objects(prefix).map_ok(|(name, _)| name);
+        names.try_collect().await
     }
 
     /// Returns each object below `prefix` with the name of the backup that wrote it.
-    async fn list_objects(&self, prefix: &str) -> Result<Vec<(String, Path)>> {
+    fn stream_objects(&self, prefix: &str) -> BoxStream<'static, Result<(String, Path)>> {
         let objects = self
             .objects
             .list(Some(&prefix.into()))
@@ -519,7 +553,13 @@ impl BackupStore {
                     .map(|part| part.as_ref().to_owned());
                 ready(Ok(name.map(|name| (name, object.location))))
             });
-        objects.try_collect().await.map_err(convert_error)
+        objects.map_err(convert_error).boxed()
+    }
+
+    async fn read_object(&self, prefix: &str, name: &str) -> Result<Bytes> {
+        let path = Path::from_iter([prefix, name]);
+        let read = async { self.objects.get(&path).await?.bytes().await };
+        read.await.map_err(convert_error)
     }
 
     async fn has_object(&self, prefix: &str, name: &str) -> Result<bool> {
@@ -543,32 +583,31 @@ impl BackupStore {
     }
 }
 
-struct BackupSource {
+pub(crate) struct BackupSource {
     store: BackupStore,
-    plan: BackupPlan,
+    pub plan: BackupPlan,
 }
 
-#[async_trait]
-impl ChunkSource for BackupSource {
-    async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes> {
-        let (_, uploader) = self.plan.files.get(&file.hash).ok_or_else(|| {
-            Error::NotFound(format!(
-                "Backup `{}` has no file {}",
-                self.plan.name, file.hash
-            ))
-        })?;
-        let (path, range) = (
-            get_file_path(uploader, file.hash),
-            file.get_chunk_range(chunk_index),
-        );
-        let error = match self.store.objects.get_range(&path, range).await {
-            Ok(chunk) => match file.verify_chunk(chunk_index, &chunk) {
-                Ok(()) => return Ok(chunk),
-                Err(error) => error,
-            },
+impl BackupSource {
+    pub async fn verify_file(&self, file: &FileDescriptor) -> Result<()> {
+        let path = get_file_path(self.plan.require_uploader(file.hash)?, file.hash);
+        let result = self.store.compare_object(&path, file).await;
+        self.finish_read(&path, file, result).await
+    }
+
+    /// Records the damage that `result` shows. Its inner error is a difference from `file`.
+    async fn finish_read<T>(
+        &self,
+        path: &Path,
+        file: &FileDescriptor,
+        result: object_store::Result<Result<T>>,
+    ) -> Result<T> {
+        let error = match result {
+            Ok(Ok(value)) => return Ok(value),
+            Ok(Err(error)) => error,
             // A request for the size would wait as long again.
             Err(error) if is_timeout(&error) => return Err(convert_error(error)),
-            Err(error) => match self.store.find_object_size(&path).await? {
+            Err(error) => match self.store.find_object_size(path).await? {
                 None if self
                     .store
                     .has_object(DELETED_PREFIX, &self.plan.name)
@@ -577,15 +616,25 @@ impl ChunkSource for BackupSource {
                     return Err(convert_error(error));
                 }
                 // A range past the end of a truncated object would otherwise count as an outage.
-                Some(size_bytes) if size_bytes != file.size_bytes => Error::Internal(format!(
-                    "Object {path} has {size_bytes} bytes, expected {}",
-                    file.size_bytes
-                )),
+                Some(size_bytes) if size_bytes != file.size_bytes => {
+                    create_size_error(path, size_bytes, file)
+                }
                 // The store responds, so the object is lost or has a bad sector.
                 _ => convert_error(error),
             },
         };
         Err(self.store.record_damage(&self.plan, error).await)
+    }
+}
+
+#[async_trait]
+impl ChunkSource for BackupSource {
+    async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes> {
+        let path = get_file_path(self.plan.require_uploader(file.hash)?, file.hash);
+        let range = file.get_chunk_range(chunk_index);
+        let result = (self.store.objects.get_range(&path, range).await)
+            .map(|chunk| file.verify_chunk(chunk_index, &chunk).map(|()| chunk));
+        self.finish_read(&path, file, result).await
     }
 
     fn is_trusted(&self, file: &FileDescriptor) -> bool {
@@ -623,6 +672,13 @@ fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
         Err(Error::NotFound(_)) => Ok(None),
         result => result.map(Some),
     }
+}
+
+fn create_size_error(path: &Path, size_bytes: u64, file: &FileDescriptor) -> Error {
+    Error::Internal(format!(
+        "Object {path} has {size_bytes} bytes, expected {}",
+        file.size_bytes
+    ))
 }
 
 fn build_not_found_error(name: &str) -> Error {

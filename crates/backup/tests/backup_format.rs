@@ -1,8 +1,8 @@
-//! Golden bytes of the snapshot index and the backup plan. Never regenerate them.
+//! Golden bytes of the snapshot index, the backup plan and its summary. Never regenerate them.
 
 use std::time::Duration;
 
-use liveshard_backup::{BackupPlan, SnapshotIndex};
+use liveshard_backup::{BackupPlan, BackupSummary, SnapshotIndex};
 use liveshard_model::*;
 use liveshard_runtime::FileFormat;
 use liveshard_shard_map::CodebookInfo;
@@ -80,4 +80,12 @@ fn both_format_versions_decode() {
     for content in [PLAN_V1, PLAN_V2] {
         assert_eq!(BackupPlan::from_bytes(content).unwrap().to_bytes(), PLAN_V1);
     }
+}
+
+#[test]
+fn summary_has_its_golden_bytes() {
+    const SUMMARY_V1: &[u8] = include_bytes!("golden/summary_v1.bin");
+    let summary = BackupSummary::from_plan(&create_plan());
+    assert_eq!(summary.to_bytes(), SUMMARY_V1);
+    assert_eq!(BackupSummary::from_bytes(SUMMARY_V1).unwrap(), summary);
 }

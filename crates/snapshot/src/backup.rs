@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use liveshard_backup::{BackupPlan, BackupStore};
-use liveshard_model::{BackupInfo, Error, Result, ShardId, SnapshotId};
+use liveshard_backup::{BackupPlan, BackupStore, BackupSummary};
+use liveshard_model::{BackupInfo, ClusterVersion, Error, Result, ShardId, SnapshotId};
 use liveshard_routing::resolve_current_collection;
 use liveshard_runtime::{Backoff, Executor};
 use liveshard_shard_map::Collection;
@@ -30,17 +30,33 @@ struct PreparedBackup {
     files: Vec<(ShardId, FileDescriptor)>,
 }
 
+/// The backup whose objects an attempt may share.
+#[derive(Clone, Copy)]
+enum Parent<'a> {
+    None,
+    Latest,
+    /// An attempt that has failed, and is not deleted yet. Its plan lists the objects of its own parent too.
+    FailedAttempt(&'a BackupPlan),
+}
+
+impl Parent<'_> {
+    fn select_initial(is_full: bool) -> Self {
+        if is_full { Self::None } else { Self::Latest }
+    }
+}
+
 async fn prepare_backup(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &Failover,
     collection: &Collection,
-    is_full: bool,
+    parent: Parent<'_>,
 ) -> Result<PreparedBackup> {
     let store = snapshots.repository.require_store()?;
     let cluster_id = snapshots.cluster.load_map().cluster_id;
-    let parent = match is_full {
-        true => None,
-        false => store.find_latest_plan(cluster_id, &collection.name).await?,
+    let parent = match parent {
+        Parent::None => None,
+        Parent::Latest => store.find_latest_plan(cluster_id, &collection.name).await?,
+        Parent::FailedAttempt(plan) => Some(plan.clone()),
     };
     // The index files of two replicas differ, so the parent's replicas share the most with it.
     let preferred_ids = parent
@@ -79,8 +95,8 @@ pub async fn preview_backup(
     let collection = resolve_current_collection(&snapshots.cluster, &collection_name)
         .await?
         .collection;
-    let mut backup =
-        prepare_backup(&snapshots, &Failover::new(&snapshots), &collection, is_full).await?;
+    let (failover, parent) = (Failover::new(&snapshots), Parent::select_initial(is_full));
+    let mut backup = prepare_backup(&snapshots, &failover, &collection, parent).await?;
     let descriptors = backup.files.into_iter().map(|(_, file)| file).collect();
     store
         .assign_files(&mut backup.plan, descriptors, backup.parent.as_ref())
@@ -99,21 +115,29 @@ pub async fn create_backup(
         .await?
         .collection;
     let (runtime, mut failover) = (snapshots.runtime.clone(), Failover::new(&snapshots));
-    let mut backup = begin_backup(&snapshots, &mut failover, &collection, is_full).await?;
+    let parent = Parent::select_initial(is_full);
+    let mut backup = begin_backup(&snapshots, &mut failover, &collection, parent).await?;
     let initial_info = backup.plan.to_info(false);
     let completion = async move {
         loop {
-            let info = backup.plan.to_info(true);
-            match finish_backup(&snapshots, &failover, backup).await {
-                // An operator has deleted the backup.
-                Err(error @ Error::NotFound(_)) => return Err(error),
-                Err(error) if failover.prepare_retry(&snapshots, &error) => {}
-                result => return result.map(|()| info),
+            let PreparedBackup {
+                lease, plan, files, ..
+            } = backup;
+            let Err(error) = store_files(&failover, lease.id, &plan, files).await else {
+                return complete_backup(&snapshots, &plan).await;
+            };
+            drop(lease);
+            // An operator has deleted the backup.
+            if matches!(error, Error::NotFound(_)) || !failover.prepare_retry(&snapshots, &error) {
+                return Err(delete_failed_backup(&snapshots, &plan.name, error).await);
             }
-            backup = (begin_backup(&snapshots, &mut failover, &collection, is_full).await)
-                .inspect_err(
-                    |error| tracing::warn!(name = info.name, %error, "cannot repeat the backup"),
-                )?;
+            let parent = Parent::FailedAttempt(&plan);
+            let result = begin_backup(&snapshots, &mut failover, &collection, parent).await;
+            // This keeps the objects that the new plan shares.
+            delete_failed_backup(&snapshots, &plan.name, error).await;
+            backup = result.inspect_err(
+                |error| tracing::warn!(name = plan.name, %error, "cannot repeat the backup"),
+            )?;
         }
     };
     if !is_asynchronous {
@@ -128,10 +152,10 @@ async fn begin_backup(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &mut Failover,
     collection: &Collection,
-    is_full: bool,
+    parent: Parent<'_>,
 ) -> Result<PreparedBackup> {
     let mut backup = loop {
-        match prepare_backup(snapshots, failover, collection, is_full).await {
+        match prepare_backup(snapshots, failover, collection, parent).await {
             Err(error) if failover.prepare_retry(snapshots, &error) => {}
             result => break result?,
         }
@@ -155,22 +179,14 @@ async fn delete_failed_backup(snapshots: &SnapshotCoordinator, name: &str, error
     error
 }
 
-/// Deletes the backup if it lacks a file. From the first attempt to complete it, other nodes may
-/// list it as complete, so only an operator deletes it.
-async fn finish_backup(
-    snapshots: &SnapshotCoordinator,
-    failover: &Failover,
-    backup: PreparedBackup,
-) -> Result<()> {
-    let PreparedBackup {
-        lease, plan, files, ..
-    } = backup;
+/// From the first attempt to complete a backup, other nodes may list it as complete, so only an
+/// operator deletes it.
+async fn complete_backup(snapshots: &SnapshotCoordinator, plan: &BackupPlan) -> Result<BackupInfo> {
     let name = plan.name.as_str();
-    if let Err(error) = store_files(failover, lease.id, &plan, files).await {
-        return Err(delete_failed_backup(snapshots, name, error).await);
-    }
-    let completion = store_outcome(snapshots, name, Outcome::Complete).await;
-    completion.map_err(|error| {
+    let has_summary = snapshots.cluster.load_map().cluster_version >= ClusterVersion::V4;
+    let summary = has_summary.then(|| BackupSummary::from_plan(plan));
+    let completion = store_outcome(snapshots, name, Outcome::Complete(summary)).await;
+    completion.map(|()| plan.to_info(true)).map_err(|error| {
         tracing::warn!(name, %error, "cannot complete the backup");
         match error {
             Error::Unavailable(cause) => Error::UnknownOutcome(format!(
@@ -214,16 +230,16 @@ async fn store_files(
     repository.require_store()?.check_files(plan).await
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Outcome {
-    Complete,
+    Complete(Option<BackupSummary>),
     Failed,
 }
 
 impl Outcome {
-    async fn write_to_store(self, store: &BackupStore, name: &str) -> Result<()> {
+    async fn write_to_store(&self, store: &BackupStore, name: &str) -> Result<()> {
         match self {
-            Self::Complete => store.complete_backup(name).await,
+            Self::Complete(summary) => store.complete_backup(name, summary.as_ref()).await,
             Self::Failed => store.delete_backup(name).await,
         }
     }

@@ -62,17 +62,7 @@ pub async fn verify_backup(
     snapshots: Arc<SnapshotCoordinator>,
     name: String,
 ) -> Result<Vec<String>> {
-    let plan = snapshots
-        .repository
-        .require_store()?
-        .read_complete_plan(&name)
-        .await?;
-    snapshots
-        .repository
-        .open_contents(&plan.to_contents())
-        .await?
-        .verify_files()
-        .await
+    snapshots.repository.verify_backup(&name).await
 }
 
 pub async fn delete_backup(snapshots: Arc<SnapshotCoordinator>, name: String) -> Result<()> {

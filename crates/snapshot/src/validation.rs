@@ -7,7 +7,7 @@ use std::{
 };
 
 use liveshard_backup::{SnapshotIndex, get_directory};
-use liveshard_model::{ContentHash, Error, NodeId, Result, ShardId, SnapshotId};
+use liveshard_model::{ClusterVersion, ContentHash, Error, NodeId, Result, ShardId, SnapshotId};
 use liveshard_shard_map::{FileLocation, Shard, SnapshotContents};
 use liveshard_storage::validate_import;
 use liveshard_transfer::{ShardSnapshot, SnapshotSources};
@@ -91,12 +91,13 @@ pub(crate) async fn validate_upload(
             contents: contents.clone(),
             shard_id,
         };
-        codebook_hashes.extend(
-            restores
-                .repository
-                .call_holder(holder_id, &request)
-                .await??,
-        );
+        let repository = &restores.repository;
+        // From version 4, `validate_import` times out once it makes no progress.
+        let response = match restores.cluster.load_map().cluster_version >= ClusterVersion::V4 {
+            true => repository.call_without_timeout(holder_id, &request).await,
+            false => repository.call_holder(holder_id, &request).await,
+        };
+        codebook_hashes.extend(response??);
     }
     index
         .codebooks

@@ -1,4 +1,4 @@
-//! The stored layouts of snapshot indexes and backup plans; see `liveshard_model::format`.
+//! The stored layouts of snapshot indexes, backup plans and summaries; see `liveshard_model::format`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,7 +10,7 @@ use liveshard_runtime::FileFormat;
 use liveshard_shard_map::CodebookInfo;
 use liveshard_storage::FileDescriptor;
 
-use crate::{BackupPlan, SnapshotIndex};
+use crate::{BackupPlan, BackupSummary, SnapshotIndex};
 
 pub(crate) const INDEX_FORMAT: FileFormat = FileFormat {
     magic: *b"LSSNAPSH",
@@ -20,6 +20,25 @@ pub(crate) const PLAN_FORMAT: FileFormat = FileFormat {
     magic: *b"LSBACKUP",
     version: TAGGED_FILE_VERSION,
 };
+pub(crate) const SUMMARY_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSBKSUMM",
+    version: TAGGED_FILE_VERSION,
+};
+
+define_format!(BackupSummary {
+    positional {
+        name: String,
+        cluster_id: ClusterId,
+        collection_name: String,
+        creation_time: Duration,
+        shard_count: u32,
+        point_count: u64,
+        size_bytes: u64,
+        uploaded_bytes: u64,
+        oldest_upload_time: Option<String>,
+    }
+    tagged {}
+});
 
 define_format!(SnapshotIndex {
     positional {

@@ -1,6 +1,6 @@
 //! Validates a checkpoint from a client or a backup store, before any replica serves it.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::{
@@ -8,6 +8,7 @@ use liveshard_model::{
     compute_norm, limits,
 };
 use liveshard_runtime::BulkClass;
+use tokio::{sync::Notify, time::timeout};
 
 use super::{
     Manifest,
@@ -29,10 +30,12 @@ const MAX_COSINE_NORM: f64 = 1.001;
 const LARGE_RECORD_BYTES: usize = 256 << 10;
 /// The approximate size of one value in a JSON tree.
 const PARSED_VALUE_BYTES: usize = 150;
+/// Applies to the loading of the checkpoint, and then to each batch of records.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1800);
 
 /// Loads `manifest`, whose files and codebooks are in `path`, and parses all its records. Changes no
-/// file. Fails with `Error::InvalidInput` unless valid requests could have written the content, and
-/// with `Error::Overloaded` if the node lacks the memory.
+/// file. Fails with `Error::InvalidInput` unless valid requests could have written the content,
+/// with `Error::Overloaded` if the node lacks the memory, and with `Error::Unavailable` if it stalls.
 ///
 /// The collection will encode vectors under `current_codebooks`, and route the ids with hashes in
 /// `id_hashes` to this shard.
@@ -42,6 +45,26 @@ pub async fn validate_import(
     manifest: Manifest,
     current_codebooks: &BTreeMap<VectorName, ContentHash>,
     id_hashes: RangeInclusive<u64>,
+) -> Result<()> {
+    let progress = Notify::new();
+    let wait_for_stall =
+        async { while timeout(PROGRESS_TIMEOUT, progress.notified()).await.is_ok() {} };
+    tokio::select! {
+        biased;
+        result = validate_checkpoint(context, path, manifest, current_codebooks, id_hashes, &progress) => result,
+        () = wait_for_stall => Err(Error::Unavailable(format!(
+            "The validation of the snapshot has made no progress for {PROGRESS_TIMEOUT:?}"
+        ))),
+    }
+}
+
+async fn validate_checkpoint(
+    context: &Arc<StorageContext>,
+    path: &Path,
+    manifest: Manifest,
+    current_codebooks: &BTreeMap<VectorName, ContentHash>,
+    id_hashes: RangeInclusive<u64>,
+    progress: &Notify,
 ) -> Result<()> {
     let directory = FileDirectory::new(&context.runtime, path, &context.options);
     // A file remains a suspect only while it is referenced.
@@ -63,7 +86,7 @@ pub async fn validate_import(
             IndexErrorPolicy::Fail,
         )
         .await?;
-        let result = validate_points(&replica, id_hashes).await;
+        let result = validate_points(&replica, id_hashes, progress).await;
         context.runtime.get_reclaimer().enqueue_drop(replica);
         result
     };
@@ -99,7 +122,7 @@ pub async fn prepare_import(
     let checkpoint = reference_files(&directory, manifest, codebooks);
     let policy = IndexErrorPolicy::Recompute;
     let replica = load_checkpoint(context.clone(), directory, checkpoint, policy).await?;
-    let result = match validate_points(&replica, id_hashes).await {
+    let result = match validate_points(&replica, id_hashes, &Notify::new()).await {
         Ok(()) => remove_inconsistent_indexes(&replica).await,
         Err(error) => Err(error),
     };
@@ -137,7 +160,12 @@ fn validate_codebooks(
     Ok(())
 }
 
-async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> Result<()> {
+/// Notifies `progress` before each batch of records.
+async fn validate_points(
+    replica: &Replica,
+    id_hashes: RangeInclusive<u64>,
+    progress: &Notify,
+) -> Result<()> {
     let view = replica.published_view.load_full();
     check_invariant(
         view.get_live_rows().len() as u64 == replica.checkpoint.load().manifest.point_count,
@@ -146,6 +174,7 @@ async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> R
     validate_records(
         replica,
         &view.payloads,
+        progress,
         estimate_payload_memory,
         validate_payload,
     )
@@ -155,6 +184,7 @@ async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> R
         validate_records(
             replica,
             &column.log,
+            progress,
             |_| 0,
             move |record| validate_vector(&record, params),
         )
@@ -174,6 +204,7 @@ async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> R
 async fn validate_records(
     replica: &Replica,
     log: &RecordLog,
+    progress: &Notify,
     estimate_memory: fn(&Bytes) -> usize,
     validate_record: impl Fn(Bytes) -> io::Result<()> + Copy + Send + 'static,
 ) -> Result<()> {
@@ -187,6 +218,10 @@ async fn validate_records(
         )?;
         let sequences: Vec<_> = file.iterate_sequences().collect();
         for batch in log.split_batches(&sequences, batch_rows, |sequence| sequence) {
+            progress.notify_one();
+            (replica.get_runtime())
+                .pass_failpoint("storage.validate_records")
+                .await;
             let records = log.read_sequences(batch, ReadPriority::Bulk).await?;
             let mut memory = ImportMemory::new(&replica.context);
             let large_records = records

@@ -1,7 +1,9 @@
 //! The identity and the checksums of an immutable file.
 
-use std::{ops::Range, sync::Arc};
+use std::{future::ready, ops::Range, sync::Arc};
 
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
 use liveshard_model::{ContentHash, Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,17 @@ impl FileDescriptor {
         DescriptorBuilder::new(chunk_bytes)
             .append_bytes(content)
             .into_descriptor()
+    }
+
+    /// The items of `content` may have any size.
+    pub async fn from_stream<E>(
+        content: impl Stream<Item = Result<Bytes, E>>,
+        chunk_bytes: u32,
+    ) -> Result<Self, E> {
+        let builder = content.try_fold(DescriptorBuilder::new(chunk_bytes), |builder, bytes| {
+            ready(Ok(builder.append_bytes(&bytes)))
+        });
+        Ok(builder.await?.into_descriptor())
     }
 
     pub fn get_file_name(&self) -> String {

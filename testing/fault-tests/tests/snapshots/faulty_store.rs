@@ -4,18 +4,23 @@ use std::{
     fmt,
     future::{pending, ready},
     sync::Arc,
+    time::Duration,
 };
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use liveshard_fault_tests::Host;
 use liveshard_node::BackupStore;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory,
-    path::Path,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result, memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::fixture::{Fixture, STORE_URL};
 
@@ -31,12 +36,17 @@ pub enum Fault {
     IncompleteListing,
     /// Reads never return.
     HungRead,
+    /// Each response fails after this many bytes of content.
+    InterruptedRead(usize),
+    /// Reads of the content wait for this duration.
+    SlowRead(Duration),
 }
 
 #[derive(Debug)]
 pub struct FaultyStore {
     objects: Arc<InMemory>,
     fault: Mutex<Option<(Fault, Path)>>,
+    read_paths: Mutex<Vec<Path>>,
 }
 
 impl FaultyStore {
@@ -45,6 +55,7 @@ impl FaultyStore {
         let store = Arc::new(Self {
             objects: fixture.objects.clone(),
             fault: Mutex::default(),
+            read_paths: Mutex::default(),
         });
         host.update_options(|options| {
             options.backup.store = Some(BackupStore::new(store.clone(), STORE_URL))
@@ -61,6 +72,13 @@ impl FaultyStore {
 
     pub fn clear_fault(&self) {
         *self.fault.lock() = None;
+    }
+
+    /// Returns the object of each read of content below `prefix` since the last call.
+    pub fn take_read_paths(&self, prefix: &str) -> Vec<Path> {
+        let mut paths = std::mem::take(&mut *self.read_paths.lock());
+        paths.retain(|path| path.prefix_matches(&prefix.into()));
+        paths
     }
 
     fn find_prefix(&self, fault: Fault) -> Option<Path> {
@@ -116,10 +134,26 @@ impl ObjectStore for FaultyStore {
             return pending().await;
         }
         self.inject_fault(Fault::MissingObject, path)?;
-        if !options.head {
-            self.inject_fault(Fault::UnreadableContent, path)?;
+        if options.head {
+            return self.objects.get_opts(path, options).await;
         }
-        self.objects.get_opts(path, options).await
+        self.read_paths.lock().push(path.clone());
+        self.inject_fault(Fault::UnreadableContent, path)?;
+        let mut result = self.objects.get_opts(path, options).await?;
+        let fault = self.fault.lock().clone();
+        match fault.filter(|(_, prefix)| path.prefix_matches(prefix)) {
+            Some((Fault::SlowRead(duration), _)) => sleep(duration).await,
+            Some((fault @ Fault::InterruptedRead(byte_count), _))
+                if result.range.end - result.range.start > byte_count as u64 =>
+            {
+                let content = self.objects.get_range(path, result.range.clone()).await?;
+                let error = self.inject_fault(fault, path).unwrap_err();
+                let parts = [Ok(content.slice(..byte_count)), Err(error)];
+                result.payload = GetResultPayload::Stream(stream::iter(parts).boxed());
+            }
+            _ => {}
+        }
+        Ok(result)
     }
 
     fn delete_stream(

@@ -7,6 +7,7 @@ mod fixture;
 mod history;
 mod holders;
 mod invalid_content;
+mod large_backups;
 mod replica_faults;
 mod restore_captures;
 mod restore_indexes;
