@@ -21,6 +21,10 @@ const GARBAGE_DIVISOR: u64 = 4;
 /// It is also collected when more than one in this many of its bytes is dead. With similar record sizes
 /// the count decides, as in releases up to 0.2.0, so a rolling upgrade keeps the files of replicas equal.
 const GARBAGE_BYTES_DIVISOR: u64 = 3;
+/// In a log of at least this many files of the maximum size, each extent has its own limit between
+/// those two fractions. Uniform updates would otherwise make all extents of an upload due together.
+/// See `journal/decisions/large-replicas.md`.
+const MIN_STAGGERED_FILE_COUNT: u64 = 32;
 /// Buffered records share allocations of up to this size. Separate ones would lie between the long-lived
 /// tree nodes, and leave unusable gaps after each flush; see `journal/decisions/memory.md`.
 const BUFFER_BLOCK_BYTES: usize = 128 << 10;
@@ -47,6 +51,19 @@ impl Extent {
             last_sequence,
             mean_record_bytes,
         }
+    }
+
+    /// Whether `dead_count` of its records are more than the limit of this extent.
+    fn exceeds_garbage_limit(&self, dead_count: u64, is_staggered: bool) -> bool {
+        let stored_count = self.sequences.len();
+        let mut max_dead_count = stored_count / GARBAGE_DIVISOR;
+        if is_staggered {
+            // Replicas must agree on this value, also across releases.
+            let fraction = u64::from(crc32fast::hash(&self.first_sequence.to_le_bytes()));
+            max_dead_count +=
+                ((stored_count / GARBAGE_BYTES_DIVISOR - max_dead_count) * fraction) >> 32;
+        }
+        dead_count > max_dead_count
     }
 
     /// The position of the file of `log` that has exactly this content. The extent must be flushed.
@@ -225,9 +242,10 @@ impl Layout {
         let Some(extent) = self.snapshot.extents.get(position) else {
             return self.has_tail_garbage(log);
         };
-        let stored_count = extent.sequences.len();
-        let is_collection_due = (stored_count - usage.live_sequences.len()) * GARBAGE_DIVISOR
-            > stored_count
+        let dead_count = extent.sequences.len() - usage.live_sequences.len();
+        let is_staggered =
+            self.live_bytes / MIN_STAGGERED_FILE_COUNT >= options.max_record_file_bytes;
+        let is_collection_due = extent.exceeds_garbage_limit(dead_count, is_staggered)
             || (usage.planned_bytes - usage.live_bytes) * GARBAGE_BYTES_DIVISOR
                 > usage.planned_bytes;
         if is_collection_due {
