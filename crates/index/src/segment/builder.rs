@@ -58,8 +58,10 @@ impl<'a> SegmentBuilder<'a> {
 
     pub fn add_segment(&mut self, segment: &'a PostingSegment, is_retained: impl Fn(Row) -> bool) {
         let (sections, initial_row_count) = (segment.get_sections(), self.rows.len());
+        let mut primary_flags = vec![false; sections.entry_rows.len()];
         for (ordinal, row) in segment.iterate_rows().enumerate() {
             if is_retained(row) {
+                primary_flags[sections.primary_entries[ordinal] as usize] = true;
                 let refinement = sections.get_refinement(ordinal);
                 self.rows.push(InputRow { row, refinement });
             }
@@ -69,10 +71,6 @@ impl<'a> SegmentBuilder<'a> {
             return;
         }
         self.set_layout(segment.header.layout);
-        let mut primary_flags = vec![false; sections.entry_rows.len()];
-        for &entry_index in sections.primary_entries {
-            primary_flags[entry_index as usize] = true;
-        }
         for (run_index, list) in sections.run_lists.iterate_lists().enumerate() {
             for entry_index in sections.get_run_entries(run_index) {
                 let row = sections.entry_rows[entry_index];

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use liveshard_index::PostingSegment;
 use liveshard_model::{ContentHash, JsonPath, PointId};
-use liveshard_rows::Row;
+use liveshard_rows::{Row, RowSet};
 use liveshard_runtime::FileFormat;
 use liveshard_sparse_index::Part;
 use roaring::RoaringBitmap;
@@ -332,12 +332,16 @@ impl TableKey {
                 column_index,
                 codebook_hash,
             } => {
+                // Each entry of a segment is tested, which is slower in a compressed bitmap.
+                let selected_rows = RowSet::from_iter(rows);
                 let extract_postings = |group: &PostingGroup| {
                     let segments = group
                         .segments
                         .iter()
                         .filter(|segment| !segment.rows.is_disjoint(rows));
-                    group.merge_postings(&segments.cloned().collect_vec(), |row| rows.contains(row))
+                    group.merge_postings(&segments.cloned().collect_vec(), |row| {
+                        selected_rows.contains(row)
+                    })
                 };
                 let postings = iterate_groups(view, *column_index, *codebook_hash)
                     .map(extract_postings)
