@@ -1,5 +1,7 @@
 //! The index of one payload field over all rows of a replica.
 
+mod builder;
+
 use std::sync::Arc;
 
 use liveshard_model::FieldType;
@@ -10,6 +12,7 @@ use crate::{
     field_values::{FieldValues, Key, MIN_KEY, RowFlags, Term},
     pair_tree::PairTree,
 };
+pub use builder::FieldIndexBuilder;
 
 /// Markers in `FieldIndex::column`.
 const NO_KEY: Key = 0;
@@ -183,27 +186,6 @@ impl FieldIndex {
         }
     }
 
-    /// Adds rows that have no values yet. Inserting their postings in key order avoids most of the
-    /// cache misses of calling `set_row_values` for each.
-    pub fn insert_rows(&mut self, rows: &[(Row, FieldValues)]) {
-        let mut pairs = Vec::with_capacity(rows.len());
-        for (row, values) in rows {
-            assert!(
-                self.get_keys(*row).is_empty(),
-                "row {row} already has values"
-            );
-            pairs.extend(
-                self.store_values(*row, values)
-                    .into_iter()
-                    .map(|key| (key, *row)),
-            );
-        }
-        pairs.sort_unstable();
-        for (key, row) in pairs {
-            self.postings.insert_pair(key, row);
-        }
-    }
-
     /// The element of the column that `decode_cell` needs. It is not loaded yet.
     #[inline(always)]
     pub(crate) fn get_cell(&self, row: Row) -> &Key {
@@ -272,42 +254,74 @@ impl FieldIndex {
 
     /// Updates everything except `postings`, and returns the new keys of `row`.
     fn store_values(&mut self, row: Row, values: &FieldValues) -> Vec<Key> {
-        let terms = values
-            .terms
-            .iter()
-            .filter(|term| self.register_term(**term));
-        let keys: Vec<_> = terms.map(|term| term.key).collect();
-        let mut flags = values.flags;
-        flags.is_partial |= keys.len() < values.terms.len();
+        let mut keys = Vec::new();
+        let flags = self.register_terms(values, &mut keys);
         self.set_columns(row, &keys, flags);
         keys
     }
 
+    /// Replaces `keys` with those of the terms that can be indexed, and returns the flags of the row.
+    fn register_terms(&mut self, values: &FieldValues, keys: &mut Vec<Key>) -> RowFlags {
+        let terms = values
+            .terms
+            .iter()
+            .filter(|term| self.register_term(**term));
+        keys.clear();
+        keys.extend(terms.map(|term| term.key));
+        let mut flags = values.flags;
+        flags.is_partial |= keys.len() < values.terms.len();
+        flags
+    }
+
     fn set_columns(&mut self, row: Row, keys: &[Key], flags: RowFlags) {
         if self.get_keys(row) != keys {
-            let cell = match keys {
-                [] => NO_KEY,
-                [key] if *key >= MIN_KEY => *key,
-                _ => MULTIPLE_KEYS,
-            };
+            let cell = encode_cell(keys);
             let old_cell = std::mem::replace(self.column.get_mut(row), cell);
             if old_cell == MULTIPLE_KEYS || cell == MULTIPLE_KEYS {
                 *self.key_lists.get_mut(row) = (cell == MULTIPLE_KEYS).then(|| keys.into());
             }
         }
-        for (rows, is_member) in [
-            (&mut self.populated_rows, flags.is_populated),
-            (&mut self.null_rows, flags.is_null),
-            (&mut self.partial_rows, flags.is_partial),
-            (&mut self.v1_rows, flags.rules == Some(ValueRules::V1)),
-            (&mut self.v2_rows, flags.rules == Some(ValueRules::V2)),
-        ] {
+        for (rows, is_member) in self
+            .list_flag_sets()
+            .into_iter()
+            .zip(list_memberships(flags))
+        {
             if is_member {
                 rows.insert(row);
             } else {
                 rows.remove(row);
             }
         }
+    }
+
+    fn list_flag_sets(&mut self) -> [&mut RowSet; 5] {
+        [
+            &mut self.populated_rows,
+            &mut self.null_rows,
+            &mut self.partial_rows,
+            &mut self.v1_rows,
+            &mut self.v2_rows,
+        ]
+    }
+}
+
+/// Returns whether a row with `flags` belongs to each set of `FieldIndex::list_flag_sets`.
+fn list_memberships(flags: RowFlags) -> [bool; 5] {
+    [
+        flags.is_populated,
+        flags.is_null,
+        flags.is_partial,
+        flags.rules == Some(ValueRules::V1),
+        flags.rules == Some(ValueRules::V2),
+    ]
+}
+
+/// Returns the element of `FieldIndex::column` for a row with `keys`.
+fn encode_cell(keys: &[Key]) -> Key {
+    match keys {
+        [] => NO_KEY,
+        [key] if *key >= MIN_KEY => *key,
+        _ => MULTIPLE_KEYS,
     }
 }
 

@@ -4,6 +4,8 @@
 //! 4 bytes per row and is read as slices. Nodes are removed when empty and never rebalanced:
 //! leaves are allocated to size, so a sparse leaf wastes only its header.
 
+mod bulk_insertion;
+
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
 use liveshard_rows::{prefetch_reference_count, prefetch_slice};
@@ -356,6 +358,27 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn sorted_insertions_match_reference_set(
+            batches in prop::collection::vec(prop::collection::btree_set((0..24u64, 0..12u32), 0..60), 0..5),
+        ) {
+            let (mut tree, mut expected) = (PairTree::default(), BTreeSet::new());
+            for batch in batches {
+                let pairs = Vec::from_iter(&batch - &expected);
+                tree.insert_sorted_pairs(&pairs);
+                expected.extend(pairs);
+            }
+            while let Some(&(key, value)) = expected.last() {
+                let mut values = Vec::new();
+                tree.visit_values(&(0..=Key::MAX), &mut |slice| values.extend_from_slice(slice));
+                prop_assert_eq!(values, Vec::from_iter(expected.iter().map(|pair| pair.1)));
+                let key_count = expected.range((key / 2, 0)..(key / 2 + 1, 0)).count();
+                prop_assert_eq!(tree.count_pairs(&(key / 2..=key / 2)), key_count);
+                tree.remove_pair(key, value);
+                expected.pop_last();
+            }
+        }
+
         #[test]
         fn snapshots_match_reference_set(
             toggled_pairs in prop::collection::vec((0..24u64, 0..12u32), 0..400),

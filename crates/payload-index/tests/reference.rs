@@ -458,8 +458,9 @@ proptest! {
             for (_, values) in rows.iter_mut().step_by(5).filter(|(_, values)| values.get_term_count() > 0) {
                 values.defer_terms();
             }
-            *index = FieldIndex::new(field_type);
-            index.insert_rows(&rows);
+            let mut builder = FieldIndexBuilder::new(field_type);
+            rows.iter().for_each(|(row, values)| builder.add_row(*row, values));
+            *index = builder.into_index();
         }
         for filter in &filters {
             shard.check_filter(filter, &shard.compile_filter(filter));

@@ -68,6 +68,15 @@ impl RowSet {
         is_absent
     }
 
+    /// Unlike `remove`, it also allocates or unshares the leaf of an absent row.
+    pub fn remove_rows(&mut self, rows: impl IntoIterator<Item = Row>) {
+        self.words
+            .update_values(rows.into_iter().map(locate_bit), |word, bit| {
+                self.row_count -= usize::from(*word & bit != 0);
+                *word &= !bit;
+            });
+    }
+
     /// Returns whether `row` was present.
     pub fn remove(&mut self, row: Row) -> bool {
         let is_present = self.contains(row);
@@ -100,11 +109,18 @@ impl RowSet {
     }
 }
 
+/// Returns the index of the word of `row`, and its bit in that word.
+fn locate_bit(row: Row) -> (u32, u64) {
+    (row / 64, 1 << (row % 64))
+}
+
 impl Extend<Row> for RowSet {
     fn extend<I: IntoIterator<Item = Row>>(&mut self, rows: I) {
-        for row in rows {
-            self.insert(row);
-        }
+        self.words
+            .update_values(rows.into_iter().map(locate_bit), |word, bit| {
+                self.row_count += usize::from(*word & bit == 0);
+                *word |= bit;
+            });
     }
 }
 

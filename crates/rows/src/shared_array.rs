@@ -115,6 +115,28 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
         &mut self.get_leaf_mut(index / LEAF_LEN)[index % LEAF_LEN]
     }
 
+    /// Like `get_mut` for each index, but consecutive items of one leaf share the access to it.
+    pub fn update_values<U>(
+        &mut self,
+        items: impl IntoIterator<Item = (u32, U)>,
+        mut update_value: impl FnMut(&mut T, U),
+    ) {
+        let mut items = items.into_iter().peekable();
+        while let Some(&(index, _)) = items.peek() {
+            let leaf_index = index as usize / LEAF_LEN;
+            let leaf = self.get_leaf_mut(leaf_index);
+            while let Some((index, item)) =
+                items.next_if(|&(index, _)| index as usize / LEAF_LEN == leaf_index)
+            {
+                update_value(&mut leaf[index as usize % LEAF_LEN], item);
+            }
+        }
+    }
+
+    pub fn set_values(&mut self, values: impl IntoIterator<Item = (u32, T)>) {
+        self.update_values(values, |element, value| *element = value);
+    }
+
     /// Allocates or unshares the elements from index `leaf_index * LEAF_LEN`.
     pub fn get_leaf_mut(&mut self, leaf_index: usize) -> &mut [T; LEAF_LEN] {
         let slot = self.get_leaf_slot(leaf_index);

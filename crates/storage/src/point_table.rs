@@ -41,6 +41,22 @@ impl IdColumn {
             }
         }
     }
+
+    /// The rows of `ids` have never had an id.
+    fn load_ids(&mut self, ids: impl Iterator<Item = (Row, PointId)> + Clone) {
+        self.low_words
+            .set_values(ids.clone().map(|(row, id)| match id {
+                PointId::Integer(value) => (row, value),
+                PointId::Uuid(uuid) => (row, uuid.as_u64_pair().1),
+            }));
+        let high_words = ids.filter_map(|(row, id)| match id {
+            PointId::Integer(_) => None,
+            PointId::Uuid(uuid) => Some((row, uuid.as_u64_pair().0)),
+        });
+        self.uuid_rows
+            .extend(high_words.clone().map(|(row, _)| row));
+        self.high_words.set_values(high_words);
+    }
 }
 
 /// A search reads the id of `row`, which is a cache miss, only if `id_prefix` matches.
@@ -113,7 +129,10 @@ impl PointTable {
 
     /// Returns the previous row of `id`, which is no longer live.
     pub fn insert_point(&mut self, row: Row, id: PointId, version: u64) -> Option<Row> {
-        self.load_point(row, id, version);
+        assert!(self.live_rows.insert(row), "row {row} is already live");
+        self.ids.set_id(row, id);
+        self.set_version(row, version);
+        self.extend_hash_bounds(id);
         self.replace_entry(id, Some(row))
     }
 
@@ -121,11 +140,23 @@ impl PointTable {
         self.replace_entry(id, None)
     }
 
-    /// Adds a point that lookups by id find only after `sort_loaded_points`.
-    pub fn load_point(&mut self, row: Row, id: PointId, version: u64) {
-        assert!(self.live_rows.insert(row), "row {row} is already live");
-        self.ids.set_id(row, id);
-        self.set_version(row, version);
+    /// Adds rows, each with its id and version, to a table from which none has been removed. Lookups by
+    /// id find them only after `sort_loaded_points`. Returns whether all rows were distinct and new.
+    pub fn load_points(
+        &mut self,
+        points: impl ExactSizeIterator<Item = (Row, PointId, u64)> + Clone,
+    ) -> bool {
+        let expected_row_count = self.live_rows.len() + points.len();
+        self.live_rows.extend(points.clone().map(|(row, ..)| row));
+        self.ids
+            .load_ids(points.clone().map(|(row, id, _)| (row, id)));
+        self.versions
+            .set_values(points.clone().map(|(row, _, version)| (row, version)));
+        points.for_each(|(_, id, _)| self.extend_hash_bounds(id));
+        self.live_rows.len() == expected_row_count
+    }
+
+    fn extend_hash_bounds(&mut self, id: PointId) {
         let hash = id.compute_hash();
         let (min, max) = self.hash_bounds.unwrap_or((hash, hash));
         self.hash_bounds = Some((min.min(hash), max.max(hash)));

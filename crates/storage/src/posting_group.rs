@@ -155,7 +155,10 @@ impl VectorColumn {
             .iter()
             .filter(|&row| self.rows.contains(row))
             .collect();
-        for &row in &live_rows {
+        let (unindexed_rows, moved_rows): (Vec<_>, Vec<_>) =
+            (live_rows.iter()).partition(|&&row| self.unindexed_rows.contains(row));
+        self.unindexed_rows.remove_rows(unindexed_rows);
+        for row in moved_rows {
             self.detach_row(row);
         }
         if !live_rows.is_empty() {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 /// The peak memory of a term that no other row has, while it is encoded, inserted or saved.
 const TERM_BYTES: u64 = 96;
 /// So few terms take about as much memory as the rest of their point.
-const MAX_UNRESERVED_TERM_COUNT: usize = 32;
+pub(crate) const MAX_UNRESERVED_TERM_COUNT: usize = 32;
 const MAX_HEADROOM_BYTES: u64 = 2 << 30;
 /// The available memory is read again after this time, or after reservations of this size.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use liveshard_index::{FormatError, PostingSegment};
 use liveshard_model::{ContentHash, Error, FieldType, JsonPath, Result};
-use liveshard_payload_index::FieldIndex;
+use liveshard_payload_index::{FieldIndex, FieldIndexBuilder};
 use liveshard_rows::Row;
 use liveshard_runtime::{BulkClass, Pool, Runtime};
 use liveshard_sparse_index::Part;
@@ -27,14 +27,14 @@ use crate::{
     StorageContext, StoredCodebook, StoredFile, VectorColumn, View,
     files::FileDirectory,
     posting_group::Segment,
-    records::{Extent, Layout, LayoutSnapshot, RecordFile, RecordLog},
+    records::{Extent, Layout, LayoutSnapshot, RecordFile, RecordLog, collect_sequences},
     replica::Replica,
     state::State,
-    term_budget::TermBudget,
+    term_budget::{MAX_UNRESERVED_TERM_COUNT, TermBudget},
 };
 
 const PARALLEL_FOOTER_READS: usize = 16;
-/// The weight of the rows that a field index receives at once.
+/// The weight of the rows whose term reservations are released together.
 const FIELD_BATCH_WEIGHT: u64 = 1 << 18;
 
 /// A table's key, its files, and the in-memory value loaded from them.
@@ -351,30 +351,33 @@ fn load_point_file(
     let mut file: PointFile = POINT_FORMAT.decode_value(&content)?;
     file.points
         .retain(|(row, ..)| !obsolete_rows.contains(*row));
-    for &(row, id, version, payload_sequence) in &file.points {
-        check_invariant(
-            row < Row::MAX && !view.get_live_rows().contains(row),
-            "distinct rows",
-        )?;
-        view.points.load_point(row, id, version);
-        *view.payloads.sequences.get_mut(row) = payload_sequence;
-    }
     let rows: RoaringBitmap = file.points.iter().map(|(row, ..)| *row).collect();
+    let points = file.points.iter();
+    check_invariant(
+        !rows.contains(Row::MAX)
+            && (view.points).load_points(
+                points
+                    .clone()
+                    .map(|&(row, id, version, _)| (row, id, version)),
+            ),
+        "distinct rows",
+    )?;
+    (view.payloads.sequences).set_values(points.map(|&(row, .., sequence)| (row, sequence)));
     check_invariant(
         file.vectors.len() == view.columns.len(),
         "vector rows for each column",
     )?;
-    for (column_index, vectors) in file.vectors.into_iter().enumerate() {
+    for (column_index, mut vectors) in file.vectors.into_iter().enumerate() {
+        vectors.retain(|(row, _)| !obsolete_rows.contains(*row));
+        let vector_rows = vectors.iter().map(|&(row, _)| row);
+        check_invariant(
+            vector_rows.clone().all(|row| rows.contains(row)),
+            "a point for each vector",
+        )?;
         let column = view.get_column_mut(column_index);
-        for (row, sequence) in vectors
-            .into_iter()
-            .filter(|(row, _)| !obsolete_rows.contains(*row))
-        {
-            check_invariant(rows.contains(row), "a point for each vector")?;
-            column.rows.insert(row);
-            column.unindexed_rows.insert(row);
-            *column.log.sequences.get_mut(row) = sequence;
-        }
+        column.rows.extend(vector_rows.clone());
+        column.unindexed_rows.extend(vector_rows);
+        column.log.sequences.set_values(vectors);
     }
     Ok(rows)
 }
@@ -391,7 +394,7 @@ async fn load_field_table(
         checkpoint,
         TableKey::Field(path.clone()),
         (
-            FieldIndex::new(field_type),
+            FieldIndexBuilder::new(field_type),
             RoaringBitmap::new(),
             Vec::new(),
             context.term_budget.clone(),
@@ -399,18 +402,20 @@ async fn load_field_table(
         load_field_file,
     )
     .await;
-    policy.filter_result(result.map(|(key, mut files, (index, _, weights, _))| {
-        for (file, weight) in files.iter_mut().zip(weights) {
-            file.mean_row_weight = weight as f64 / file.valid_rows.len().max(1) as f64;
-        }
-        (key, files, index)
-    }))
+    let Some((key, mut files, (builder, _, weights, _))) = policy.filter_result(result)? else {
+        return Ok(None);
+    };
+    for (file, weight) in files.iter_mut().zip(weights) {
+        file.mean_row_weight = weight as f64 / file.valid_rows.len().max(1) as f64;
+    }
+    let index = (context.runtime).run_blocking(Pool::Background, move || builder.into_index());
+    Ok(Some((key, files, index.await)))
 }
 
 /// Appends the weight of the file's valid rows to `file_weights`.
 fn load_field_file(
-    (index, loaded_rows, file_weights, budget): &mut (
-        FieldIndex,
+    (builder, loaded_rows, file_weights, budget): &mut (
+        FieldIndexBuilder,
         RoaringBitmap,
         Vec<u64>,
         Arc<TermBudget>,
@@ -419,33 +424,33 @@ fn load_field_file(
     obsolete_rows: &RoaringBitmap,
 ) -> io::Result<RoaringBitmap> {
     let (mut rows, mut file_weight) = (RoaringBitmap::new(), 0);
-    let (mut batch, mut batch_end_weight) = (Vec::new(), FIELD_BATCH_WEIGHT);
-    let mut reservations = Vec::new();
-    for entry in decode_field_file(&content, index.get_field_type())? {
+    let (mut reservations, mut batch_end_weight) = (Vec::new(), FIELD_BATCH_WEIGHT);
+    for entry in decode_field_file(&content, builder.get_field_type())? {
         let (row, mut values) = entry?;
         if obsolete_rows.contains(row) {
             continue;
         }
         check_invariant(
-            loaded_rows.insert(row) && values.is_valid(),
+            !loaded_rows.contains(row) && rows.insert(row) && values.is_valid(),
             "distinct rows with sorted values",
         )?;
-        rows.insert(row);
-        file_weight += compute_row_weight(values.get_term_count());
-        let mut reservation = budget.create_load_reservation();
-        match reservation.try_cover_terms(values.get_term_count()) {
-            true => reservations.push(reservation),
-            false => values.defer_terms(),
+        let term_count = values.get_term_count();
+        file_weight += compute_row_weight(term_count);
+        // All fields of the node share the reference count of `budget`.
+        if term_count > MAX_UNRESERVED_TERM_COUNT {
+            let mut reservation = budget.create_load_reservation();
+            match reservation.try_cover_terms(term_count) {
+                true => reservations.push(reservation),
+                false => values.defer_terms(),
+            }
         }
-        batch.push((row, values));
+        builder.add_row(row, &values);
         if file_weight >= batch_end_weight {
-            index.insert_rows(&batch);
-            batch.clear();
             reservations.clear();
             batch_end_weight = file_weight + FIELD_BATCH_WEIGHT;
         }
     }
-    index.insert_rows(&batch);
+    *loaded_rows |= &rows;
     file_weights.push(file_weight);
     Ok(rows)
 }
@@ -541,7 +546,7 @@ fn restore_log(
     let extents = entry.extents.iter().map(|(content, mean_record_bytes)| {
         let sequences = match content {
             ExtentContent::File(position) => {
-                Arc::new(files[*position].iterate_sequences().collect())
+                Arc::new(collect_sequences(files[*position].iterate_sequences()))
             }
             ExtentContent::Planned(sequences) => sequences.clone(),
         };
@@ -552,9 +557,10 @@ fn restore_log(
         tail_sequence: entry.tail_sequence,
         tail_bytes: entry.tail_bytes,
     };
-    let live_sequences: Vec<_> = live_rows.map(|row| log.get_sequence(row)).collect();
+    let mut live_sequences: Vec<_> = live_rows.map(|row| log.get_sequence(row)).collect();
+    live_sequences.sort_unstable();
     validate_log(entry, &files, &snapshot.extents, &live_sequences)?;
     log.files = Arc::new(files);
     log.active_buffer.sequences = entry.next_sequence..entry.next_sequence;
-    Ok(Layout::new(snapshot, log, live_sequences.into_iter()))
+    Ok(Layout::new(snapshot, log, &live_sequences))
 }

@@ -3,8 +3,6 @@
 
 use std::{io, sync::Arc};
 
-use roaring::RoaringTreemap;
-
 use super::{
     Manifest,
     manifest::{ExtentContent, LogEntry},
@@ -12,7 +10,7 @@ use super::{
 };
 use crate::{
     FileDescriptor, View,
-    records::{Extent, RecordFile},
+    records::{Extent, RecordFile, collect_sequences},
 };
 
 /// No replica reaches these values, and arithmetic below them cannot overflow.
@@ -90,11 +88,8 @@ pub(super) fn validate_log(
                 .is_none_or(|extent| extent.last_sequence < entry.tail_sequence),
         "extents with ascending sequences",
     )?;
-    let mut live: RoaringTreemap = live_sequences.iter().collect();
-    let stored: RoaringTreemap = files
-        .iter()
-        .flat_map(|file| file.iterate_sequences())
-        .collect();
+    let mut live = collect_sequences(live_sequences.iter().copied());
+    let stored = collect_sequences(files.iter().flat_map(|file| file.iterate_sequences()));
     check_invariant(
         live.len() == live_sequences.len() as u64 && live.is_subset(&stored),
         "a distinct stored record for each row",

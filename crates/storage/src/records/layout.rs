@@ -7,6 +7,7 @@
 use std::{mem, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
+use itertools::Itertools;
 use liveshard_rows::Row;
 use roaring::RoaringTreemap;
 
@@ -106,25 +107,21 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    /// The files of `log` have all records of the extents, and all `live_sequences`.
-    pub fn new(
-        snapshot: LayoutSnapshot,
-        log: &RecordLog,
-        live_sequences: impl Iterator<Item = u64>,
-    ) -> Self {
+    /// The files of `log` have all records of the extents, and all `live_sequences`, which ascend.
+    pub fn new(snapshot: LayoutSnapshot, log: &RecordLog, live_sequences: &[u64]) -> Self {
         let mut layout = Self {
             usages: vec![Usage::default(); snapshot.extents.len() + 1],
-            live_count: 0,
+            live_count: live_sequences.len() as u64,
             live_bytes: 0,
             buffer_block: BytesMut::new(),
             snapshot,
         };
-        for sequence in live_sequences {
-            let position = layout.find_extent(sequence);
-            layout.usages[position].live_sequences.insert(sequence);
-            layout.live_count += 1;
-        }
-        for usage in &mut layout.usages {
+        let extents = layout.snapshot.extents.iter();
+        let last_sequences = extents.map(|extent| extent.last_sequence).chain([u64::MAX]);
+        let mut remaining = live_sequences.iter().copied();
+        for (usage, last_sequence) in layout.usages.iter_mut().zip(last_sequences) {
+            usage.live_sequences =
+                collect_sequences(remaining.take_while_ref(|&sequence| sequence <= last_sequence));
             usage.live_bytes = sum_record_bytes(log, &usage.live_sequences);
             layout.live_bytes += usage.live_bytes;
         }
@@ -303,6 +300,15 @@ impl Layout {
         ((self.live_count * mean_record_bytes).min(2 * self.live_bytes) / FILE_SIZE_DIVISOR)
             .clamp(options.min_record_file_bytes, options.max_record_file_bytes)
     }
+}
+
+/// Like `collect`, which looks up the containers of each sequence. `sequences` must ascend.
+pub(crate) fn collect_sequences(sequences: impl Iterator<Item = u64>) -> RoaringTreemap {
+    let groups = sequences.chunk_by(|sequence| (sequence >> 32) as u32);
+    RoaringTreemap::from_bitmaps(
+        (groups.into_iter())
+            .map(|(high_bits, group)| (high_bits, group.map(|sequence| sequence as u32).collect())),
+    )
 }
 
 fn sum_record_bytes(log: &RecordLog, sequences: &RoaringTreemap) -> u64 {

@@ -11,6 +11,6 @@ mod log;
 mod reader;
 
 pub(crate) use file::{RecordFile, RecordSummary, RecordWriter, decode_record_summaries};
-pub(crate) use layout::{Extent, Layout, LayoutSnapshot};
+pub(crate) use layout::{Extent, Layout, LayoutSnapshot, collect_sequences};
 pub(crate) use log::RecordLog;
 pub(crate) use reader::ReadPriority;
