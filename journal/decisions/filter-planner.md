@@ -31,7 +31,7 @@ stored once per distinct string. If two strings share a key, the second is left 
 
 Brand, price, stock and a flag take 54 bytes per row together (`crates/payload-index/tests/memory.rs`).
 Indexes are rebuilt from stored per-row values when a replica opens. Row-by-row insertion was
-dominated by cache misses, which is why `FieldIndex::insert_rows` exists.
+dominated by cache misses, which is why [`FieldIndexBuilder`](large-replicas.md#opening) exists.
 
 ## Results that do not depend on indexes
 
