@@ -12,4 +12,5 @@ mod maintenance;
 mod memory;
 mod recovery;
 mod reference;
+mod sparse_indexes;
 mod workload;

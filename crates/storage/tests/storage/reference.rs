@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use liveshard_index::{PostingSegment, Postings};
-use liveshard_model::{Filter, PointChange, PointId};
+use liveshard_model::{Filter, PointChange, PointId, SparseVector};
 use liveshard_payload_index::{FieldValues, extract_values};
 use liveshard_rows::Row;
+use liveshard_sparse_index::{Part, Segment};
 use liveshard_storage::{PointWrite, ShardWrite, VectorColumn, View, WriteOutcome};
 
 /// Each point with its version.
@@ -198,12 +199,22 @@ async fn check_column(column: &VectorColumn, points: &BTreeMap<Row, &PointWrite>
             .eq(vectors.values().copied())
     );
 
+    let parts = column.get_sparse_index().get_parts();
+    let sparse_rows = parts.iter().flat_map(Part::iterate_live_rows);
+    let sparse_vectors =
+        (sparse_rows.map(|row| (row, SparseVector::from_words(vectors[&row])))).collect_vec();
+    assert!(
+        Part::merge_parts(parts, |_| true) == Segment::from_vectors(sparse_vectors.iter().copied()),
+        "sparse postings differ from their vectors"
+    );
+
     let indexed_rows = column
         .get_posting_groups()
         .iter()
         .flat_map(|group| group.get_rows().iter());
     assert_eq!(
         indexed_rows
+            .chain(sparse_vectors.iter().map(|(row, _)| *row))
             .chain(column.get_unindexed_rows().iter())
             .sorted()
             .collect_vec(),
