@@ -24,6 +24,8 @@ from qdrant_client import QdrantClient, models
 QUERY_COUNT = 500
 DIMENSION = 32
 CATEGORY_COUNT = 16
+# The key of each kind of query in the result of `compute_best_scores`.
+REFERENCE_STEPS = {"sparse": 1, "filtered": CATEGORY_COUNT, "dense": None, "hybrid": None}
 
 
 def read_cpu_seconds(node: Node) -> float:
@@ -92,6 +94,8 @@ def compute_best_scores(
 
 def build_arguments(kind: str, indexes: list[int]) -> dict[str, Any]:
     vector = models.SparseVector(indices=indexes, values=[1.0] * len(indexes))
+    if kind == "dense":
+        return {"query": generate_dense_vector(), "limit": 20}
     if kind == "hybrid":
         prefetches = [
             models.Prefetch(query=vector, using="words", limit=20),
@@ -118,7 +122,7 @@ def measure_collection(node: Node, passages: list[str], point_count: int, shard_
             grpc_port=node.grpc_port,
             prefer_grpc=protocol == "gRPC",
         )
-        for kind, step in [("sparse", 1), ("filtered", CATEGORY_COUNT), ("hybrid", None)]:
+        for kind, step in REFERENCE_STEPS.items():
             start_cpu_seconds, latencies_ms, wrong_count = read_cpu_seconds(node), [], 0
             for query_index, indexes in enumerate(queries):
                 arguments, start_time = build_arguments(kind, indexes), time.perf_counter()
@@ -131,7 +135,7 @@ def measure_collection(node: Node, passages: list[str], point_count: int, shard_
             print(
                 f"{point_count} points, {shard_count} shards, {protocol}, {kind}: "
                 f"{cpu_ms:.2f} ms of server CPU, median {statistics.median(latencies_ms):.1f} ms, "
-                f"{wrong_count if step else 'unchecked'} wrong",
+                + (f"{wrong_count} wrong" if step else "not checked"),
                 flush=True,
             )
         client.close()
@@ -139,7 +143,7 @@ def measure_collection(node: Node, passages: list[str], point_count: int, shard_
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--points", type=int, nargs="+", default=[100_000, 1_000_000])
+    parser.add_argument("--points", type=int, nargs="+", default=[50_000, 500_000])
     parser.add_argument("--shards", type=int, nargs="+", default=[1, 64])
     arguments, passages = parser.parse_args(), collect_passages()
     if max(arguments.points) + QUERY_COUNT > len(passages):

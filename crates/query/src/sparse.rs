@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The approximate costs of one posting, of finding one list, and of scoring one stored vector.
-const POSTING_COST_NS: f64 = 1.0;
+const POSTING_COST_NS: f64 = 2.0;
 const LIST_COST_NS: f64 = 200.0;
 const RECORD_COST_NS: f64 = 2_000.0;
 /// While payloads reject too many hits, each search has this many times the depth of the previous one.
@@ -78,25 +78,18 @@ impl SparseRequest {
         columns.map(|column| column.expect("the vector name is validated"))
     }
 
-    /// Returns the cost of reading all lists of the query.
+    /// Returns the cost of reading all lists of the query. Shards are hash partitions, so the first
+    /// one stands for all.
     async fn estimate_cost_ns(self: &Arc<Self>, selection: &Arc<Selection>) -> f64 {
-        let columns = self.iterate_columns(&selection.views);
-        let part_count: usize = columns
-            .map(|column| column.get_sparse_index().get_parts().len())
-            .sum();
-        let lookup_cost_ns = (part_count * self.get_query().indexes.len()) as f64 * LIST_COST_NS;
-        let request = self.clone();
-        let count_postings = move |selection: &Selection| {
-            let (columns, indexes) = (
-                request.iterate_columns(&selection.views),
-                request.get_query().indexes,
-            );
-            columns
-                .map(|column| column.get_sparse_index().count_postings(indexes))
-                .sum::<usize>()
+        let Some(column) = self.iterate_columns(&selection.views).next() else {
+            return 0.0;
         };
-        lookup_cost_ns
-            + selection.run_job(lookup_cost_ns, count_postings).await as f64 * POSTING_COST_NS
+        let (index, request) = (column.get_sparse_index().clone(), self.clone());
+        let lookup_count = index.get_parts().len() * self.get_query().indexes.len();
+        let lookup_cost_ns = lookup_count as f64 * LIST_COST_NS;
+        let job = move |_: &Selection| index.count_postings(request.get_query().indexes);
+        let posting_count = selection.run_job(lookup_cost_ns, job).await;
+        (lookup_cost_ns + posting_count as f64 * POSTING_COST_NS) * selection.views.len() as f64
     }
 
     /// Calls `visit_vector` for each of `shard_rows` that has the vector.

@@ -39,7 +39,7 @@ pub fn iterate_common_positions<'a>(
 
 /// An exponential search, whose cost is logarithmic in its result.
 #[inline]
-pub(crate) fn count_lower_elements(elements: &[u32], bound: u32) -> usize {
+fn count_lower_elements(elements: &[u32], bound: u32) -> usize {
     let (mut start, mut step) = (0, 8);
     while start + step < elements.len() && elements[start + step] < bound {
         start += step;

@@ -8,10 +8,7 @@ use std::ops::Range;
 use liveshard_model::SparseVector;
 use liveshard_rows::{Row, run_vectorized};
 
-use crate::{
-    Part, Segment, iterate_common_positions,
-    score::{count_lower_elements, multiply_values},
-};
+use crate::{Part, Segment, iterate_common_positions, score::multiply_values};
 
 /// The scores of one window fit in the L1 cache.
 const WINDOW_LEN: usize = 4_096;
@@ -20,7 +17,7 @@ const NO_SCORE: f32 = -0.0;
 /// Finding one candidate in a list costs about as much as adding this many postings.
 const LOOKUP_COST: usize = 12;
 /// With more of the minimum score, optional terms would leave too many candidates to look up.
-const MAX_OPTIONAL_SHARE: f32 = 0.7;
+const MAX_OPTIONAL_SHARE: f32 = 0.4;
 
 pub trait Collector {
     /// The inclusive lower bound of the scores that can still enter the result. It never falls.
@@ -96,7 +93,7 @@ impl Window<'_> {
         for term in terms {
             let start = term.window.end;
             term.window =
-                start..start + count_lower_elements(&ordinals[start..term.list_end], end_ordinal);
+                start..start + count_lower_ordinals(&ordinals[start..term.list_end], end_ordinal);
             term.bound =
                 term.query_value.abs() * self.segment.compute_value_bound(term.window.clone());
         }
@@ -179,6 +176,13 @@ impl Window<'_> {
     #[inline(always)]
     fn select_candidates(&mut self, min_sum: f32) {
         for (chunk_index, scores) in (0..).zip(self.scores.as_chunks::<32>().0) {
+            // Positive floats have the order of their bits, and an integer maximum is vectorized.
+            let max_bits = (scores.iter()).fold(0, |max_bits, score| {
+                max_bits.max(score.to_bits().cast_signed())
+            });
+            if max_bits < min_sum.to_bits().cast_signed() {
+                continue;
+            }
             let mut mask = 0u32;
             for (offset, score) in scores.iter().enumerate() {
                 let is_candidate = (*score >= min_sum) & (score.to_bits() != NO_SCORE.to_bits());
@@ -191,4 +195,13 @@ impl Window<'_> {
             }
         }
     }
+}
+
+/// Reads one ordinal per cache line in order, which the CPU prefetches. A binary search would wait for each.
+#[inline(always)]
+fn count_lower_ordinals(ordinals: &[u32], bound: u32) -> usize {
+    let lines = ordinals.as_chunks::<16>().0.iter();
+    let start = 16 * lines.take_while(|line| line[15] < bound).count();
+    let last_line = ordinals[start..].iter().take(16);
+    start + last_line.filter(|&&ordinal| ordinal < bound).count()
 }
