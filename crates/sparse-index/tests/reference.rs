@@ -167,3 +167,21 @@ fn corrupt_file_is_refused_or_searchable() {
         }
     }
 }
+
+/// The sums of the pruning have another order, so they can be below the score of a tied vector.
+#[test]
+fn rounding_prunes_no_tied_vector() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(5);
+    for _ in 0..20 {
+        let [query, vector] = [(); 2].map(|()| {
+            Vector::from_sorted_elements(&Vec::from_iter((0..8).map(|index| (index, rng.random()))))
+        });
+        let rows = (0..5_000).rev();
+        let segment =
+            Segment::from_vectors(rows.clone().map(|row| (row, vector.as_sparse().unwrap())));
+        let mut index = SparseIndex::default();
+        index.replace_parts(0..0, Part::new(segment));
+        let vectors = rows.map(|row| (row, vector.clone())).collect();
+        check_query(&index, &vectors, query.as_sparse().unwrap());
+    }
+}
