@@ -77,6 +77,15 @@ groups:
         annotations:
           runbook: docs/runbooks.md#a-disk-is-hung
           summary: The disk of peer {{ $labels.peer_id }} does not respond.
+      - alert: LiveshardReplicaLagging
+        expr: >-
+          max by (peer_id, rack) (liveshard_cluster_node_lag_seconds
+            unless on (instance) liveshard:minority_view) >= 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          runbook: docs/runbooks.md#a-replica-is-lagging
+          summary: A replica on peer {{ $labels.peer_id }} is {{ $value }} s behind its shard.
       - alert: LiveshardShardsDegraded
         expr: >-
           max(liveshard_cluster_shards{health="degraded"}

@@ -34,6 +34,19 @@ tests:
             exp_annotations:
               runbook: docs/runbooks.md#there-is-no-metadata-leader
               summary: No scraped node reports a metadata leader. Rebuilds cannot start without one.
+  # Peer 1 lags briefly, and peer 2 falls further behind.
+  - interval: 1m
+    input_series:
+      - { series: 'liveshard_cluster_node_lag_seconds{peer_id="1",rack="a"}', values: 0+0x7 9+0x2 }
+      - { series: 'liveshard_cluster_node_lag_seconds{peer_id="2",rack="b"}', values: 0+10x10 }
+    alert_rule_test:
+      - alertname: LiveshardReplicaLagging
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, peer_id: "2", rack: b }
+            exp_annotations:
+              runbook: docs/runbooks.md#a-replica-is-lagging
+              summary: A replica on peer 2 is 100 s behind its shard.
   # Peer 2 is isolated. From minute 11, peer 1 has no node majority either.
   - interval: 1m
     input_series:

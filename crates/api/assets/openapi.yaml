@@ -424,6 +424,7 @@ components:
         is_reachable: { type: boolean }
         relay_peer_id: { type: [integer, "null"] }
         is_disk_hung: { type: boolean }
+        lag_ms: { type: integer }
         is_metadata_voter: { type: boolean }
         is_draining: { type: boolean }
         is_fill_pending: { type: boolean }
@@ -452,7 +453,7 @@ components:
             properties:
               peer_id: { type: integer }
               condition:
-                enum: [low_space, catching_up, disk_full, corrupt, unreported, recovering, recovering_corrupt, unreachable]
+                enum: [low_space, lagging, catching_up, disk_full, corrupt, unreported, recovering, recovering_corrupt, unreachable]
     PlannedTransfer:
       type: object
       required: [collection_name, shard_id, removed_peer_id, added_peer_id, cause, total_bytes]

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     Membership, crash_loops::CrashLoopDetector, majority_changes::collect_durable_versions,
     map_store::wait_for_map, metadata::Voter, reports::collect_reports,
+    slow_replicas::SlowReplicaDetector,
 };
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(100);
@@ -123,6 +124,7 @@ struct Controller<'a> {
     rack_check_time: Instant,
     failures: BTreeMap<(GlobalShardId, NodeId), TargetFailures>,
     crash_loops: CrashLoopDetector,
+    slow_replicas: SlowReplicaDetector,
     /// Since when the shard of each running transfer has been unavailable.
     outage_times: BTreeMap<TransferId, Instant>,
 }
@@ -139,6 +141,7 @@ impl<'a> Controller<'a> {
             rack_check_time: Instant::now(),
             failures: BTreeMap::new(),
             crash_loops: CrashLoopDetector::new(membership.options.policy.rebuild_delay),
+            slow_replicas: SlowReplicaDetector::new(membership.options.policy.rebuild_delay),
             outage_times: BTreeMap::new(),
         }
     }
@@ -157,6 +160,8 @@ impl<'a> Controller<'a> {
         self.record_failures(&map);
         observations.unreachable_durations = self.measure_downtimes(&map, &observations);
         observations.blocked_transfer_ids = self.list_blocked_transfers(&map, &observations);
+        let get_lag = |replica_id| self.membership.transport.get_replica_lag(replica_id);
+        observations.slow_replicas = self.slow_replicas.list_slow_replicas(&map, get_lag);
         observations.time_since_last_join =
             (self.node_times.values().max()).map_or(Duration::ZERO, Instant::elapsed);
         observations.backoff_failure_counts = (self.failures.iter())

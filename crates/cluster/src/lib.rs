@@ -42,6 +42,7 @@ mod removal_markers;
 mod removals;
 mod reports;
 mod restrictions;
+mod slow_replicas;
 mod stopped_upgrade;
 mod unknown_voters;
 mod upgrade;

@@ -62,7 +62,7 @@ pub use point::*;
 pub use query::*;
 pub use quorum_restriction::*;
 pub use recovery_history::RecoveryHistory;
-pub use replica_condition::ReplicaCondition;
+pub use replica_condition::{ReplicaCondition, ReplicaLag};
 pub use request::*;
 pub use service::*;
 pub use setting_text::*;

@@ -162,6 +162,9 @@ pub struct NodeOverview {
     pub relay_peer_id: Option<NodeId>,
     #[serde(default)]
     pub is_disk_hung: bool,
+    /// The largest `ReplicaLag` on the node, or 0 if that is below `ReplicaLag::ANNOUNCED`.
+    #[serde(default)]
+    pub lag_ms: u64,
     pub is_metadata_voter: bool,
     pub is_draining: bool,
     /// The node is new, and the controller has yet to complete its share of the replicas.

@@ -1,28 +1,44 @@
 //! The definition of a working replica, which the planner, `status` and the metrics share.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-/// In ascending order of severity. The variant order is also part of the peer protocol.
+/// For how long the oldest committed entry that a replica has not stored and applied has been
+/// committed. See `journal/decisions/replica-lag.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplicaLag(pub Duration);
+
+impl ReplicaLag {
+    /// From this lag on, a replica is `ReplicaCondition::Lagging`.
+    pub const UNHEALTHY: Self = Self(Duration::from_secs(2));
+    /// From this lag on, all nodes know the lag, and reads prefer other replicas.
+    pub const ANNOUNCED: Self = Self(Duration::from_millis(250));
+}
+
+/// The discriminants are the severities. The variant order is part of the peer protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaCondition {
-    Healthy,
+    Healthy = 0,
     /// At `SpaceLevel::Low`: it stores every write, but does not count toward admitting an upsert.
-    LowSpace,
+    LowSpace = 1,
     /// It has not applied all committed entries since its start.
-    CatchingUp,
+    CatchingUp = 3,
     /// At `SpaceLevel::Exhausted`: it receives upserts only while the shard has no other quorum.
-    DiskFull,
+    DiskFull = 4,
     /// A read of one of its files has failed, and the file has not been repaired or replaced.
-    Corrupt,
+    Corrupt = 5,
     /// Its node is opening the WAL or the replica, or has not answered the request for a report.
-    Unreported,
+    Unreported = 6,
     /// It cannot be opened, needs a checkpoint, or waits for its peers after a reboot (G8).
-    Recovering,
+    Recovering = 7,
     /// Both `Recovering` and `Corrupt`.
-    RecoveringCorrupt,
+    RecoveringCorrupt = 8,
     /// Its node is unreachable or removed, or has a failed disk.
-    Unreachable,
+    Unreachable = 9,
+    /// It has caught up once, and its lag is at least `ReplicaLag::UNHEALTHY`. Cluster version 4.
+    Lagging = 2,
 }
 
 impl ReplicaCondition {
@@ -31,7 +47,7 @@ impl ReplicaCondition {
         self <= Self::Corrupt
     }
 
-    /// Whether the replica is operational, has caught up, stores every write and has no known damage.
+    /// Whether the replica is operational, is current, stores every write and has no known damage.
     pub fn is_working(self) -> bool {
         self <= Self::LowSpace
     }
@@ -44,6 +60,7 @@ impl ReplicaCondition {
         match self {
             Self::Healthy => "healthy",
             Self::LowSpace => "low space",
+            Self::Lagging => "lagging",
             Self::CatchingUp => "catching up",
             Self::DiskFull => "disk full",
             Self::Corrupt => "corrupt",

@@ -8,7 +8,7 @@ use std::{
 
 use liveshard_cluster::{Cluster, ConflictEffect};
 use liveshard_model::{
-    ClusterVersion, GlobalShardId, ReplicaId, ShardHealth, SpaceLevel, TransferId,
+    ClusterVersion, GlobalShardId, ReplicaId, ReplicaLag, ShardHealth, SpaceLevel, TransferId,
 };
 use liveshard_replication::Replication;
 use liveshard_routing::{get_codebook, get_local_replica};
@@ -64,8 +64,8 @@ pub(crate) fn check_serving(checker: &ReadinessChecker) -> Result<(), Reason> {
     }
 }
 
-/// Returns once a rolling restart may stop the next node: each local replica has caught up, is on
-/// a full disk, or belongs to a group that is unavailable although this node has done its part.
+/// Returns once a rolling restart may stop the next node: each local replica has caught up and does
+/// not lag, is on a full disk, or belongs to a group that is unavailable although this node has done its part.
 /// Each replica of a predecessor is rebuilt, or cannot be.
 pub(crate) async fn wait_until_started(checker: &ReadinessChecker, report_reason: impl Fn(Reason)) {
     let warmup_deadline = Instant::now() + WARMUP_TIMEOUT;
@@ -194,7 +194,11 @@ async fn check_replicas(
                 is_recovering = true;
                 lagging_keys.push(shard.key);
             }
-            Some(status) if status.has_caught_up => has_serving_replica = true,
+            Some(status) if status.has_caught_up => {
+                has_serving_replica = true;
+                let lag = checker.transport.get_replica_lag(member.replica_id);
+                lagging_keys.extend((lag >= ReplicaLag::UNHEALTHY).then_some(shard.key));
+            }
             _ => lagging_keys.push(shard.key),
         }
     }

@@ -33,7 +33,7 @@ impl Group {
                 driver.set_log_capacity(true, driver.raft.get_condition().space_level);
             }
         }
-        driver.raft.handle_message(sender, message);
+        driver.handle_message(sender, message);
     }
 
     /// Ends a refusal once the append fits, or another leader may have replaced its entries.

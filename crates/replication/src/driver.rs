@@ -11,8 +11,8 @@ use std::{
     },
 };
 
-use liveshard_model::SpaceLevel;
-use liveshard_raft::{Condition, Effect, Entry, LogId, LoggedConfiguration, Member, Raft};
+use liveshard_model::{ReplicaId, ReplicaLag, SpaceLevel};
+use liveshard_raft::{Condition, Effect, Entry, LogId, LoggedConfiguration, Member, Message, Raft};
 use liveshard_wal::{WalError, WalSequence};
 use tokio::sync::oneshot;
 
@@ -22,7 +22,9 @@ use crate::{
     barrier::PublishedState,
     byte_budget::Reservation,
     checkpoint::{ReplicationState, encode_hard_state, read_entries},
+    congestion::CongestionDetector,
     disk_space::RefusedAppend,
+    lag::LagMonitor,
     restrictions::Restrictions,
     retention::Retention,
 };
@@ -51,6 +53,8 @@ pub(crate) struct Driver {
     published_read_state: Option<PublishedState>,
     sync_timer: StallTimer,
     apply_timer: StallTimer,
+    lags: LagMonitor,
+    congestion: CongestionDetector,
     /// From `StateMachine::get_progress_counter`.
     pub apply_progress: Arc<AtomicU64>,
     /// From `StateMachine::get_growth_predicate`.
@@ -117,6 +121,8 @@ impl Driver {
             published_read_state: None,
             sync_timer: StallTimer::default(),
             apply_timer: StallTimer::default(),
+            lags: LagMonitor::default(),
+            congestion: CongestionDetector::default(),
             apply_progress: Arc::default(),
             is_growth: |_| false,
             refused_append: None,
@@ -125,6 +131,14 @@ impl Driver {
             effects: Vec::new(),
             cache_reservation: None,
         }
+    }
+
+    pub fn handle_message(&mut self, sender: Member, message: Message) {
+        if message.term >= self.raft.get_term() {
+            self.lags.record_received_message(&message.body);
+            self.congestion.record_received_message(&message.body);
+        }
+        self.raft.handle_message(sender, message);
     }
 
     pub fn set_log_capacity(&mut self, is_log_full: bool, space_level: SpaceLevel) {
@@ -177,6 +191,14 @@ impl Driver {
             || self.has_full_disk()
             || self.reported_stall_tick_count > 0
             || self.is_commit_blocked()
+            || self.is_lagging()
+            || self.congestion.avoids_leadership(&self.raft)
+    }
+
+    /// A leader waits twice as long, so that it knows whether the same commands delay its followers.
+    fn is_lagging(&self) -> bool {
+        let factor = 1 + u32::from(self.raft.is_leader());
+        self.lags.get_own_lag().0 >= ReplicaLag::UNHEALTHY.0 * factor
     }
 
     /// Whether only another leader can commit or replace an entry of this log.
@@ -248,7 +270,8 @@ impl Group {
         });
     }
 
-    pub(crate) fn handle_tick(&self, tick: Tick) {
+    /// Appends the lags that this replica measures to `lags`.
+    pub(crate) fn handle_tick(&self, tick: Tick, lags: &mut Vec<(ReplicaId, ReplicaLag)>) {
         let mut guard = self.0.driver.lock();
         let driver = &mut *guard;
         driver.reported_stall_tick_count = driver.reported_stall_tick_count.saturating_sub(1);
@@ -267,6 +290,12 @@ impl Group {
         } else {
             0
         };
+        if !driver.is_stopped {
+            driver.lags.count_tick(&driver.raft);
+            driver.congestion.count_tick(&mut driver.raft);
+            lags.push((self.0.member.replica_id, driver.lags.get_own_lag()));
+            lags.extend(driver.lags.iter_follower_lags());
+        }
         self.expire_refused_append(driver);
         let condition = Condition {
             avoids_leadership: tick.avoids_leadership || driver.is_stalled(),
@@ -329,7 +358,10 @@ impl Group {
     fn execute_effect(&self, driver: &mut Driver, effect: Effect) {
         let (context, replica_id) = (&self.0.context, self.0.member.replica_id);
         match effect {
-            Effect::Send { to, message } => context.outbox.queue_message(replica_id, to, message),
+            Effect::Send { to, message } => {
+                driver.congestion.record_sent_message(&message.body);
+                context.outbox.queue_message(replica_id, to, message);
+            }
             Effect::WriteHardState(hard_state) => {
                 let encoded = encode_hard_state(hard_state, &driver.restrictions.to_stored());
                 self.submit_write(driver, || context.wal.set_hard_state(replica_id, encoded))

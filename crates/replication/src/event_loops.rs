@@ -245,7 +245,9 @@ impl Replication {
                 }
             }
             let groups = self.list_groups();
-            groups.iter().for_each(|group| group.handle_tick(tick));
+            let mut lags = Vec::new();
+            (groups.iter()).for_each(|group| group.handle_tick(tick, &mut lags));
+            context.transport.publish_replica_lags(lags);
             self.handle_rejection();
             context
                 .watermarks

@@ -8,6 +8,7 @@ mod map_reads;
 mod name_resolution;
 mod peer_calls;
 mod read_router;
+mod replica_lags;
 mod replica_weights;
 mod resolved_collection;
 mod retry;

@@ -8,7 +8,9 @@ use liveshard_transport::{FrameBudget, PeerStatus, Transport};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{kept_covers::KeptCovers, replica_weights::choose_candidate};
+use crate::{
+    kept_covers::KeptCovers, replica_lags::omit_lagging_replicas, replica_weights::choose_candidate,
+};
 
 /// From this many nodes per read, messages and the slowest node matter more than scan time.
 const WIDE_READ_NODE_COUNT: usize = 8;
@@ -131,10 +133,9 @@ impl ReadRouter {
         }
         let mut assignments: Vec<Assignment> = Vec::new();
         for &shard_id in shard_ids {
-            let replicas = collection.shards[shard_id.0 as usize].replicas.iter();
-            let node_ids = replicas
-                .map(|replica| replica.node_id)
-                .filter(|&node_id| !is_excluded(node_id, shard_id));
+            let replicas = (collection.shards[shard_id.0 as usize].replicas.iter())
+                .filter(|replica| !is_excluded(replica.node_id, shard_id));
+            let node_ids = omit_lagging_replicas(&self.transport, replicas);
             let chosen = assignments.iter_mut().find(|assignment| {
                 node_ids
                     .clone()

@@ -27,7 +27,7 @@ impl TransferRequest {
 /// In descending order of scheduling priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TransferCause {
-    /// A replica is on a dead, replaced or removed node.
+    /// A replica is on a dead, replaced or removed node, or stays slow.
     Rebuild,
     /// The replica count differs from `replication_factor`.
     ReplicationFactor,

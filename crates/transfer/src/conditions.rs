@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use liveshard_cluster::ReplicaReport;
-use liveshard_model::{Error, GlobalShardId, ReplicaCondition, SpaceLevel};
+use liveshard_model::{
+    ClusterVersion, Error, GlobalShardId, ReplicaCondition, ReplicaLag, SpaceLevel,
+};
 use liveshard_replica::ShardReplica;
 
 use crate::context::Context;
@@ -19,7 +21,12 @@ pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<GlobalShardId, Re
         let report = match replica {
             Some(replica) => ReplicaReport {
                 size_bytes: replica.get_store().estimate_size_bytes(),
-                condition: get_replica_condition(context, &replica),
+                condition: match get_replica_condition(context, &replica) {
+                    ReplicaCondition::Lagging if map.cluster_version < ClusterVersion::V4 => {
+                        ReplicaCondition::CatchingUp
+                    }
+                    condition => condition,
+                },
             },
             None => {
                 let has_log = (context.replication.get_purged_index(member.replica_id)).is_some();
@@ -45,6 +52,7 @@ pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -
     let group = replica.get_group();
     let status = group.get_status();
     let space_level = context.storage.get_space_level();
+    let lag = (context.transport).get_replica_lag(group.get_member().replica_id);
     let is_corrupt = !replica.get_store().list_suspect_files().is_empty();
     if status.is_stopped || group.is_awaiting_voter() || status.required_checkpoint_index.is_some()
     {
@@ -58,6 +66,8 @@ pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -
         ReplicaCondition::DiskFull
     } else if !status.has_caught_up {
         ReplicaCondition::CatchingUp
+    } else if lag >= ReplicaLag::UNHEALTHY {
+        ReplicaCondition::Lagging
     } else if space_level == SpaceLevel::Low {
         ReplicaCondition::LowSpace
     } else {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
-use liveshard_model::{CollectionId, GlobalShardId};
+use liveshard_model::{CollectionId, GlobalShardId, ReplicaCondition};
 use liveshard_runtime::RateLimiter;
 use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
@@ -191,8 +191,9 @@ async fn maintain_limits(context: Arc<Context>) {
 /// Whether `member` is the target of an active transfer, or a voter that may be replacing its files.
 fn is_installing(context: &Context, map: &ShardMap, shard: &Shard, member: Replica) -> bool {
     if shard.replicas.contains(&member) {
-        return (context.find_replica(shard.key))
-            .is_none_or(|replica| !get_replica_condition(context, &replica).is_working());
+        return (context.find_replica(shard.key)).is_none_or(|replica| {
+            get_replica_condition(context, &replica) > ReplicaCondition::Lagging
+        });
     }
     (shard.transfer.as_ref())
         .is_some_and(|transfer| transfer.is_running() && !map.is_transfer_suspended(transfer))

@@ -20,6 +20,7 @@ mod protocol;
 mod reconnection;
 mod relay;
 mod removed_peers;
+mod replica_lags;
 mod resolver;
 mod route;
 mod running_calls;

@@ -29,6 +29,7 @@ use crate::{
     process_token::{FetchProcessToken, ProcessToken},
     protocol::compute_method_id,
     relay::{CheckLink, check_link},
+    replica_lags::LagTable,
     resolver::Resolver,
     route::maintain_route,
 };
@@ -46,6 +47,7 @@ pub(crate) struct Shared {
     pub recovery_history: Mutex<RecoveryHistory>,
     pub handlers: Handlers,
     pub gauges: Mutex<Gauges>,
+    pub lags: LagTable,
     pub peer_changes: watch::Sender<()>,
     pub resolver: Resolver,
     pub last_mismatch_warning_time: Mutex<Option<Instant>>,
@@ -140,6 +142,7 @@ impl Transport {
             recovery_history: Mutex::default(),
             handlers: Handlers::default(),
             gauges: Mutex::default(),
+            lags: LagTable::default(),
             peer_changes: watch::Sender::new(()),
             resolver: Resolver::default(),
             inbound_connections: Mutex::default(),
@@ -167,6 +170,10 @@ impl Transport {
         });
         let shared = self.0.clone();
         self.register_handler(move |_, CheckLink(node_id)| check_link(shared.clone(), node_id));
+        let shared = self.0.clone();
+        self.register_message_handler(move |from, lags| {
+            shared.lags.record_announcement(from, lags)
+        });
         let token = self.0.process_token;
         self.register_handler(move |_, FetchProcessToken| std::future::ready(token));
     }

@@ -61,6 +61,11 @@ pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
         "1 if the disk of the node does not respond",
         |node| Some(node.is_disk_hung.into()),
     );
+    set_node_gauges(
+        "node_lag_seconds",
+        "The largest lag of a replica on the node, in whole seconds",
+        |node| Some(node.lag_ms / 1000),
+    );
     set_node_gauges("node_draining", "1 if the node is draining", |node| {
         Some(node.is_draining.into())
     });

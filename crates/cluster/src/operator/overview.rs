@@ -73,6 +73,11 @@ fn describe_nodes(planner: Planner, transport: &Transport) -> Vec<NodeOverview> 
         is_reachable: status.is_reachable,
         relay_peer_id: status.relay_id,
         is_disk_hung: status.is_reachable && status.gauges.disk_stall.is_hung(),
+        lag_ms: (map
+            .iter_shards()
+            .filter_map(|shard| shard.find_replica(node.id)))
+        .map(|replica| transport.get_replica_lag(replica.replica_id).0.as_millis() as u64)
+        .fold(0, u64::max),
         is_metadata_voter: (map.metadata_group.voters.iter()).any(|voter| voter.node_id == node.id),
         is_draining: node.state != NodeState::Active,
         is_fill_pending: node.is_fill_pending,

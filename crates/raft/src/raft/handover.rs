@@ -59,6 +59,30 @@ impl Raft {
         handover.is_some_and(|handover| handover.tick_count < PAUSE_TICKS)
     }
 
+    /// Restarts the pause of a handover whose successor has not been signalled.
+    pub fn extend_handover(&mut self) {
+        let is_paused = self.is_handing_over();
+        let handover = (self.leadership.as_mut()).and_then(|leader| leader.handover.as_mut());
+        if let Some(handover) = handover.filter(|handover| is_paused && !handover.is_signalled) {
+            handover.tick_count = 0;
+        }
+    }
+
+    /// On the leader, returns whether the voters that accept the leadership form a quorum without it.
+    pub fn has_quorum_of_successors(&self) -> bool {
+        self.configuration.is_quorum(|voter| {
+            self.list_progress().any(|progress| {
+                progress.member == voter
+                    && progress.match_index > 0
+                    && !progress.condition.avoids_leadership
+            })
+        })
+    }
+
+    pub fn are_all_voters_live(&self) -> bool {
+        (self.configuration.list_voters()).all(|voter| self.is_live(voter))
+    }
+
     pub(super) fn tick_handover(&mut self) {
         let leadership = self.leadership.as_mut().expect("the replica leads");
         leadership.handover.take_if(|handover| {

@@ -55,6 +55,9 @@ pub struct Observations {
     pub backoff_failure_counts: BTreeMap<(GlobalShardId, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.
     pub blocked_transfer_ids: BTreeSet<TransferId>,
+    /// The replicas, by shard and node, that have applied entries at less than half of the commit
+    /// rate for several rebuild delays.
+    pub slow_replicas: BTreeSet<(GlobalShardId, NodeId)>,
     /// A map version that each node has stored durably. A node that is absent here is assumed to have
     /// the current one.
     pub map_versions: BTreeMap<NodeId, MapVersion>,

@@ -32,6 +32,7 @@ mod replica_health;
 mod restrictions;
 mod rollback_evidence;
 mod slow_drops;
+mod slow_replicas;
 mod space_admission;
 mod transfer_progress;
 mod truncated_wal;

@@ -13,12 +13,18 @@ use std::{
 use bytes::Bytes;
 use liveshard_runtime::{Connection, Network};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::{
+    sync::{Notify, mpsc},
+    time::Instant,
+};
 
 use self::{pipe::Pipe, sockets::NetworkHandle};
 use crate::{SimulatedNode, environment::Environment, process::Process};
 
 pub(crate) type HostIndex = usize;
+
+/// A write of at most one packet passes the queue of a limited interface, as with fair queueing.
+const PACKET_BYTES: usize = 1500;
 
 /// The first data that was written to a connection.
 type Greeting = Arc<OnceLock<Bytes>>;
@@ -47,6 +53,13 @@ impl Link {
     }
 }
 
+/// The network interface of a host with a bandwidth limit.
+struct Interface {
+    bytes_per_second: u64,
+    /// When the queued data will have been sent, and received.
+    idle_times: [Instant; 2],
+}
+
 /// The handle through which a test controls the network.
 ///
 /// A blocked link is silent. As with TCP retransmission, its data and connection attempts arrive
@@ -73,6 +86,7 @@ struct State {
     stalls: Vec<(Link, GreetingFilter)>,
     default_latency_ms: RangeInclusive<u64>,
     link_latencies_ms: BTreeMap<Link, RangeInclusive<u64>>,
+    interfaces: BTreeMap<HostIndex, Interface>,
     listeners: BTreeMap<(HostIndex, u16), mpsc::Sender<Box<dyn Connection>>>,
     pipes: Vec<(Link, Weak<Mutex<Pipe>>)>,
     sent_bytes: u64,
@@ -89,6 +103,22 @@ impl State {
         (self.stalls.iter()).any(|(stalled_link, filter)| {
             *stalled_link == link && greeting.get().is_some_and(|data| filter(data))
         })
+    }
+
+    /// Returns when `byte_count` bytes will have passed the interfaces of `link`.
+    fn reserve_bandwidth(&mut self, link: Link, byte_count: usize) -> Instant {
+        let mut end_time = Instant::now();
+        for (direction_index, host_index) in [link.source, link.target].iter().enumerate() {
+            if let Some(interface) = self.interfaces.get_mut(host_index) {
+                let seconds = byte_count as f64 / interface.bytes_per_second as f64;
+                let idle_time = &mut interface.idle_times[direction_index];
+                *idle_time = end_time.max(*idle_time) + Duration::from_secs_f64(seconds);
+                if byte_count > PACKET_BYTES {
+                    end_time = *idle_time;
+                }
+            }
+        }
+        end_time
     }
 
     fn generate_latency(&self, link: Link, environment: &Environment) -> Duration {
@@ -113,6 +143,7 @@ impl SimulatedNetwork {
             stalls: Vec::new(),
             default_latency_ms: 0..=2,
             link_latencies_ms: BTreeMap::new(),
+            interfaces: BTreeMap::new(),
             listeners: BTreeMap::new(),
             pipes: Vec::new(),
             sent_bytes: 0,
@@ -142,6 +173,19 @@ impl SimulatedNetwork {
             .lock()
             .link_latencies_ms
             .insert(Link::from_nodes(source, target), latency_ms);
+    }
+
+    /// Limits what `node` sends, and separately what it receives. `None` removes the limit.
+    pub fn set_bandwidth(&self, node: &SimulatedNode, bytes_per_second: Option<u64>) {
+        let (host_index, interfaces) = (node.get_host_index(), &mut self.0.state.lock().interfaces);
+        interfaces.remove(&host_index);
+        interfaces.extend(bytes_per_second.map(|bytes_per_second| {
+            let interface = Interface {
+                bytes_per_second,
+                idle_times: [Instant::now(); 2],
+            };
+            (host_index, interface)
+        }));
     }
 
     /// Blocks what `source` sends to `target`. Established connections still deliver the reverse

@@ -191,7 +191,8 @@ impl AsyncWrite for PipeWriter {
         if pipe.segments.is_empty() {
             wake_task(&mut pipe.reader_waker);
         }
-        let arrival_time = Instant::now() + state.generate_latency(self.link, environment);
+        let arrival_time = state.reserve_bandwidth(self.link, byte_count)
+            + state.generate_latency(self.link, environment);
         pipe.segments
             .push_back((arrival_time, Bytes::copy_from_slice(&data[..byte_count])));
         pipe.unread_bytes += byte_count;

@@ -2,6 +2,7 @@
 
 mod endpoints;
 mod queue;
+mod slow_replicas;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,6 +62,7 @@ pub(super) fn plan_starts(planner: Planner) -> Vec<Command> {
     for shard in &shards {
         scheduler.schedule_rebuild(shard);
     }
+    scheduler.schedule_slow_replica_replacement();
     for shard in &shards {
         scheduler.schedule_replica_count_change(shard);
     }
