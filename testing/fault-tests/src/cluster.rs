@@ -226,6 +226,14 @@ impl TestCluster {
     }
 }
 
+/// Spreads the hosts over five racks instead of three, so that nine or more have only five metadata voters.
+pub fn use_five_racks(options: &mut NodeOptions) {
+    let location = &mut options.cluster.location;
+    let (name, _) = (location.peer_address.split_once(':')).expect("an address has a port");
+    let index: usize = (name.trim_start_matches("host").parse()).expect("a name has an index");
+    location.rack = format!("rack{}", index % 5);
+}
+
 /// The thresholds are so low that a few hundred writes rotate the WAL, purge logs and merge files.
 fn create_host(simulation: &Simulation, index: usize, join_host_count: usize) -> Host {
     let format_address = |index| format!("host{index}:7000");

@@ -32,7 +32,9 @@ mod random;
 mod workload;
 
 pub use assertions::assert_error_contains;
-pub use cluster::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, TestCluster};
+pub use cluster::{
+    GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, TestCluster, use_five_racks,
+};
 pub use host::Host;
 pub use link_failure::LinkFailure;
 pub use points::{create_collection_request, create_point, create_write_request};

@@ -18,12 +18,9 @@ def reboot_rack(cluster: Cluster, is_control: bool) -> str | None:
     observer.upsert_ids("items", range(POINT_COUNT))
     voter_ids = observer.list_voter_ids()
     rebooted_nodes = [node for node in nodes if node.rack == "a"]
-    if sum(node.number in voter_ids for node in rebooted_nodes) != 2:
-        raise SetupError(f"the metadata voters are {voter_ids}, expected two in rack a")
-    # The control kills a node of the same rack that is not a metadata voter.
-    dead_node = next(
-        node for node in nodes if node.rack == "b" and (node.number in voter_ids) != is_control
-    )
+    if sum(node.number in voter_ids for node in rebooted_nodes) < 2:
+        raise SetupError(f"the metadata voters are {voter_ids}, expected two or more in rack a")
+    dead_node = next(node for node in nodes if node.rack == "b" and node.number in voter_ids)
     exit_status, output = observer.run_command("maintenance", "start", "--rack", "a")
     if exit_status != 0:
         raise SetupError(f"maintenance start exited with {exit_status}: {output}")
@@ -33,7 +30,8 @@ def reboot_rack(cluster: Cluster, is_control: bool) -> str | None:
         node.stop_process(signal.SIGTERM)
         node.clear_boot_record()
     time.sleep(3)
-    dead_node.stop_process(signal.SIGKILL)
+    if not is_control:
+        dead_node.stop_process(signal.SIGKILL)
     time.sleep(1)
     for node in rebooted_nodes:
         node.start_process()
@@ -49,7 +47,7 @@ def reboot_rack(cluster: Cluster, is_control: bool) -> str | None:
             and observer.try_upsert_ids("items", range(POINT_COUNT), 20, wait=True)
         )
 
-    wait_until(lambda: count_reachable_nodes() == 8, 20, "8 of the 9 nodes are reachable")
+    wait_until(lambda: count_reachable_nodes() == 8 + is_control, 20, "the live nodes are reachable")
     if poll_until(is_serving, RECOVERY_TIMEOUT_SECONDS):
         return None
     log_message(observer.run_command("status").output)

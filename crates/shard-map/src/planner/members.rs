@@ -1,15 +1,33 @@
 //! Planning of the metadata voters.
 
 use itertools::Itertools;
+use liveshard_model::ClusterVersion;
 
 use crate::{Command, Node, NodeState, Planner};
 
+/// Enough to survive two failures.
+const DEFAULT_VOTER_COUNT: usize = 5;
+/// Enough to survive one of three racks and one more node.
+const MAX_VOTER_COUNT: usize = 9;
+
+/// Returns the largest odd number of voters that `node_count` nodes allow.
 fn compute_voter_count(node_count: usize) -> usize {
-    match node_count {
-        0..3 => 1,
-        3..5 => 3,
-        _ => 5,
-    }
+    node_count.saturating_sub(1) | 1
+}
+
+/// Returns the least number of voters among `nodes` that keeps a majority without any one rack and
+/// one more node. See `journal/decisions/metadata-group-size.md`.
+fn find_rack_tolerant_voter_count<'a>(nodes: impl Iterator<Item = &'a Node>) -> Option<usize> {
+    let node_counts = nodes.counts_by(|node| node.location.get_rack());
+    (DEFAULT_VOTER_COUNT..=MAX_VOTER_COUNT)
+        .step_by(2)
+        .find(|&voter_count| {
+            let max_count_per_rack = voter_count / 2 - 1;
+            let rack_capacities = node_counts
+                .values()
+                .map(|&count| count.min(max_count_per_rack));
+            rack_capacities.sum::<usize>() >= voter_count
+        })
 }
 
 impl Planner<'_> {
@@ -21,7 +39,12 @@ impl Planner<'_> {
                 || self.map.iter_node_members(node.id).next().is_some()
         };
         let used_count = candidates.iter().filter(is_in_use).count();
-        match compute_voter_count(candidates.len()) {
+        let staying_nodes =
+            (candidates.iter().copied()).filter(|node| node.state != NodeState::Draining);
+        let max_count = find_rack_tolerant_voter_count(staying_nodes)
+            .filter(|_| self.map.cluster_version >= ClusterVersion::V4)
+            .unwrap_or(DEFAULT_VOTER_COUNT);
+        match compute_voter_count(candidates.len()).min(max_count) {
             count if used_count > 0 && count > used_count + 1 => {
                 compute_voter_count(used_count + 1)
             }

@@ -63,6 +63,49 @@ fn voters_spread_over_racks_and_dead_voters_are_replaced() {
 }
 
 #[test]
+fn the_voter_count_follows_the_racks_from_cluster_version_4() {
+    for (node_count, rack_count, expected_count) in [
+        (12, 2, 5),
+        (8, 3, 5),
+        (9, 3, 9),
+        (12, 3, 9),
+        (6, 4, 5),
+        (7, 4, 7),
+        (12, 4, 7),
+        (12, 5, 5),
+    ] {
+        let mut fixture = Fixture::new(node_count, rack_count);
+        fixture.map.cluster_version = ClusterVersion::V3;
+        fixture.run_until_idle();
+        assert_eq!(list_voters(&fixture).len(), 5);
+        fixture.map.cluster_version = ClusterVersion::V4;
+        fixture.run_until_idle();
+        let voter_count = list_voters(&fixture).len();
+        assert_eq!(
+            voter_count, expected_count,
+            "{node_count} nodes in {rack_count} racks"
+        );
+    }
+}
+
+#[test]
+fn a_dead_rack_does_not_shrink_the_group_but_new_racks_do() {
+    let mut fixture = Fixture::new(18, 3);
+    fixture.run_until_idle();
+    for node_id in (1..=18).step_by(3).chain([2]) {
+        fixture.set_downtime(NodeId(node_id), REBUILD_DELAY);
+        fixture.run_until_idle();
+        assert!(!list_voters(&fixture).contains(&node_id));
+        assert_eq!(list_voters(&fixture).len(), 9);
+    }
+    for (rack_index, expected_count) in [(3, 7), (4, 5)] {
+        fixture.join_node(create_location(18 + rack_index, rack_index));
+        fixture.run_until_idle();
+        assert_eq!(list_voters(&fixture).len(), expected_count);
+    }
+}
+
+#[test]
 fn a_dead_voter_without_a_replacement_stays() {
     let mut fixture = Fixture::new(3, 1).with_collection(2, 3);
     fixture.set_downtime(NodeId(3), REBUILD_DELAY);

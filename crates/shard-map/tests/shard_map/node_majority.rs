@@ -180,6 +180,8 @@ fn only_a_rack_with_more_than_half_of_the_nodes_is_critical() {
 #[test]
 fn spare_nodes_count_only_to_prevent_a_critical_rack_or_a_tie() {
     let mut fixture = Fixture::new(11, 3);
+    // With nine metadata voters, the spare nodes would count for their votes.
+    fixture.map.cluster_version = ClusterVersion::V3;
     fixture.join_node(create_location(11, 0));
     let mut fixture = fixture.with_collection(12, 3);
     // The racks have 5, 4 and 3 nodes. Those with replicas will be 5, 2 and 2.

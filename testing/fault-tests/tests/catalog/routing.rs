@@ -1,6 +1,6 @@
 //! Splits, a lost metadata quorum, and coordinators with stale maps.
 
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host, Workload, create_point};
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host, Workload, create_point, use_five_racks};
 use liveshard_history::Write;
 use liveshard_model::{Alias, AliasOperation, Error, Filter, Result, Service, WriteRequest};
 use tokio::time::sleep;
@@ -27,7 +27,11 @@ fn minority_refuses_writes_to_a_shard_with_two_replicas_there() {
 
 #[test]
 fn reads_writes_and_failover_continue_without_a_metadata_quorum() {
-    Layout::new(9, 1).run_scenario(async |scenario| {
+    let layout = Layout::new(9, 1).with_options(|options| {
+        disable_rebuilds(options);
+        use_five_racks(options);
+    });
+    layout.run_scenario(async |scenario| {
         let voters = scenario.load_latest_map().metadata_group.voters.clone();
         let is_voter = |host: &Host| {
             voters

@@ -16,6 +16,7 @@ mod lost_nodes;
 mod lost_records;
 mod majority_loss;
 mod map_forks;
+mod metadata_racks;
 mod minimum_version;
 mod missing_identity;
 mod node_majority;

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use itertools::iproduct;
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, checkers::check_minority_refuses_writes,
-    create_collection_request,
+    create_collection_request, use_five_racks,
 };
 use liveshard_history::Write;
 use liveshard_model::{ClusterOperation, CreateCollection, OperatorService, Result, Service};
@@ -199,7 +199,7 @@ fn minority_with_a_shard_quorum_refuses_writes_from_the_start_of_a_split() {
 #[test]
 fn minority_with_the_metadata_quorum_refuses_changes_from_the_start_of_a_split() {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 11).await;
+        let cluster = TestCluster::start_with_options(&simulation, 11, use_five_racks).await;
         Workload::create_collection(&cluster, NAME, 11, 3).await;
         cluster.wait_for_convergence().await;
         let voters = cluster.load_latest_map().metadata_group.voters.clone();
@@ -253,7 +253,7 @@ fn write_outlasts_a_brief_split_and_waits_for_no_paused_node() {
 #[test]
 fn node_with_a_stale_map_needs_the_majority_of_the_current_one() {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 11).await;
+        let cluster = TestCluster::start_with_options(&simulation, 11, use_five_racks).await;
         cluster.wait_for_convergence().await;
         let map = cluster.load_latest_map();
         let mut counted_hosts = cluster.list_hosts();
@@ -281,7 +281,7 @@ fn node_with_a_stale_map_needs_the_majority_of_the_current_one() {
 async fn start_with_uncounted_nodes(
     simulation: &Simulation,
 ) -> (TestCluster, Workload, Vec<Host>, Vec<Host>) {
-    let cluster = TestCluster::start(simulation, 9).await;
+    let cluster = TestCluster::start_with_options(simulation, 9, use_five_racks).await;
     let workload = Workload::create_collection(&cluster, NAME, 3, 3).await;
     add_hosts(&cluster, &[0, 1]).await;
     let (map, mut hosts) = (cluster.load_latest_map(), cluster.list_hosts());

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT,
     checkers::{check_reboot_beside_dead_host, check_service_returns},
-    create_collection_request,
+    create_collection_request, use_five_racks,
 };
 use liveshard_model::Service;
 use tokio::time::sleep;
@@ -44,6 +44,7 @@ fn hosts_reboot_repeatedly_within_the_rebuild_delay_beside_a_dead_one() {
 /// Returns the five metadata voters of nine hosts. No voter is replaced during a test.
 async fn start_cluster(simulation: &Simulation) -> (TestCluster, [Host; 5]) {
     let cluster = TestCluster::start_with_options(simulation, 9, |options| {
+        use_five_racks(options);
         options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
     })
     .await;

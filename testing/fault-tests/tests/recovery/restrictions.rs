@@ -5,6 +5,7 @@ use std::time::Duration;
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT,
     checkers::{REBOOT_TIMEOUT, check_reboot_beside_dead_host, check_service_returns},
+    use_five_racks,
 };
 use liveshard_model::{OperatorService, Service};
 use liveshard_simulator::{DiskImage, wait_until};
@@ -27,6 +28,9 @@ async fn start_hosts(
     host_count: usize,
 ) -> (TestCluster, Workload, [Host; 3]) {
     let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
+        if host_count >= 9 {
+            use_five_racks(options);
+        }
         options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
     })
     .await;
@@ -192,6 +196,7 @@ fn voter_loses_power_at_the_end_of_a_move_beside_a_dead_one() {
 fn late_rejection_keeps_a_required_replica_that_relied_on_its_restriction() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start_with_options(&simulation, 9, |options| {
+            use_five_racks(options);
             options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
         })
         .await;

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use liveshard_fault_tests::{Host, TestCluster, Workload};
+use liveshard_fault_tests::{Host, TestCluster, Workload, use_five_racks};
 use liveshard_model::*;
 use liveshard_simulator::run_simulation;
 use tokio::time::sleep;
@@ -159,7 +159,8 @@ fn tie_after_a_removal_acknowledges_no_parameter_update() {
 /// Removes five nodes while a split separates the five voters from all other nodes.
 fn check_description_after_removals(host_count: usize) {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation, host_count).await;
+        let cluster =
+            TestCluster::start_with_options(&simulation, host_count, use_five_racks).await;
         // A node counts toward the node majority while it has a replica.
         Workload::create_collection(&cluster, "everywhere", 1, host_count as u32).await;
         cluster.wait_for_convergence().await;
