@@ -148,9 +148,7 @@ fn a_later_replication_factor_overrides_a_queued_or_running_request() {
     }
 }
 
-/// A known issue; see `journal/bugs/transfers/repeated-factor-aborts-drop.md`.
 #[test]
-#[should_panic(expected = "update 2 ended the drop")]
 fn a_repeated_replication_factor_aborts_no_requested_drop() {
     let mut fixture = Fixture::new(5, 1).with_collection(1, 3);
     fixture.request_operation(0, create_drop(1)).unwrap();
