@@ -107,7 +107,7 @@ async fn read_range(Repository { runtime, .. }: Repository, request: ReadRange) 
     );
     let bulk_io = runtime.get_bulk_io();
     Ok(bulk_io
-        .read_range(&path, range, BulkClass::Transfer)
+        .read_range(&path, range, BulkClass::Snapshot)
         .await?)
 }
 
@@ -133,14 +133,18 @@ async fn write_admitted_range(runtime: &Runtime, request: &WriteRange) -> Result
             byte_count,
         )
         .await?;
-    store_range(runtime, request).await
+    store_range(runtime, request, BulkClass::Transfer).await
 }
 
-pub(crate) async fn store_range(runtime: &Runtime, request: &WriteRange) -> Result<()> {
+pub(crate) async fn store_range(
+    runtime: &Runtime,
+    request: &WriteRange,
+    class: BulkClass,
+) -> Result<()> {
     let (disk, bulk_io) = (runtime.get_disk(), runtime.get_bulk_io());
     let path = get_file_path(request.snapshot_id, request.hash);
     // A restored replica links these files, so cached pages warm it (F17).
-    let (class, cache_policy) = (BulkClass::Transfer, CachePolicy::Retain);
+    let cache_policy = CachePolicy::Retain;
     let mut writer = if request.offset == 0 {
         disk.create_directory(&get_directory(request.snapshot_id))
             .await?;

@@ -16,7 +16,7 @@ use liveshard_model::{
     CollectionId, ContentHash, Error, GlobalShardId, MapVersion, NodeId, Result, ShardId,
     SnapshotId, VectorName,
 };
-use liveshard_runtime::{Backoff, Runtime};
+use liveshard_runtime::{Backoff, BulkClass, Runtime};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 use liveshard_storage::{Checkpoint, FileDescriptor};
 use liveshard_transfer::{ChunkSource, ShardSnapshot, SnapshotSources};
@@ -179,6 +179,7 @@ impl Repository {
                 offset: 0,
                 content,
             },
+            BulkClass::Snapshot,
         )
         .await?;
         Ok(file)

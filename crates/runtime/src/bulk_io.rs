@@ -169,7 +169,7 @@ impl BulkIo {
         (self.limits.configured).reset_rate(bytes_per_second.map(|rate| rate.get() as f64));
     }
 
-    /// Applies in addition to [`Self::set_transfer_limit`].
+    /// Applies in addition to [`Self::set_transfer_limit`], and also to [`BulkClass::Snapshot`].
     pub fn set_adaptive_transfer_limit(&self, bytes_per_second: Option<f64>) {
         self.limits.adaptive.set_rate(bytes_per_second);
         (self.limits.socket).set_rate(bytes_per_second.map(|rate| SOCKET_RATE_FACTOR * rate));
@@ -186,7 +186,7 @@ impl BulkIo {
         self.limits.socket.acquire_bytes(byte_count).await;
     }
 
-    /// Returns the size of the requests of [`BulkClass::Transfer`] since the previous call.
+    /// Returns the size of the requests under the adaptive limit since the previous call.
     pub fn take_transfer_byte_count(&self) -> u64 {
         self.limits.unreported_byte_count.swap(0, Relaxed)
     }
@@ -227,11 +227,12 @@ impl BulkFile {
     }
 
     async fn wait_for_rate_limit(&self, byte_count: usize) {
-        if self.class != BulkClass::Transfer {
-            return;
-        }
         let limits = &self.bulk_io.limits;
-        limits.configured.acquire_bytes(byte_count).await;
+        match self.class {
+            BulkClass::Transfer => limits.configured.acquire_bytes(byte_count).await,
+            BulkClass::Snapshot => {}
+            _ => return,
+        }
         limits.adaptive.acquire_bytes(byte_count).await;
         (limits.unreported_byte_count).fetch_add(byte_count as u64, Relaxed);
     }

@@ -30,6 +30,9 @@ pub enum IoPriority {
 pub enum BulkClass {
     Flush,
     Transfer,
+    /// Snapshots, backups and the verifications that an operation awaits. Like `Transfer`, but exempt
+    /// from the operator's throttle.
+    Snapshot,
     Compaction,
     /// Also paces a truncation by [`File::set_len`].
     Deletion,

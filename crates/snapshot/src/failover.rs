@@ -32,7 +32,7 @@ pub(crate) async fn verify_replica_file(
         .collect();
     for file in files {
         // An error makes the file a suspect.
-        let _ = file.verify_content(BulkClass::Transfer).await;
+        let _ = file.verify_content(BulkClass::Snapshot).await;
     }
 }
 

@@ -63,6 +63,10 @@ pub(crate) async fn verify_during_drops(context: &Context, replica: &ShardReplic
             context.verified_drop_ids.lock().remove(&transfer_id);
         });
         let verification = async {
+            context
+                .runtime
+                .pass_failpoint("transfer.verify_kept_replica")
+                .await;
             let mut backoff = Backoff::for_bulk_io();
             while let Err(error) = verify_files(replica.get_store()).await {
                 tracing::warn!(%error, "a replica that a drop would keep has an unreadable file");
@@ -86,7 +90,7 @@ async fn verify_files(store: &ReplicaStore) -> Result<()> {
     let files = Vec::from_iter(store.list_files().iter().map(Arc::downgrade));
     for file in files {
         if let Some(file) = file.upgrade() {
-            file.verify_content(BulkClass::Transfer).await?;
+            file.verify_content(BulkClass::Snapshot).await?;
         }
     }
     Ok(())

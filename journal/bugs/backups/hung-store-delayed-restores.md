@@ -15,6 +15,6 @@ kept both. The probe before a retry did not help the first attempt, or if the ma
 
 **Cost.** Concurrent restores of a backup and of a snapshot can use a quarter of the memory for downloads instead of an eighth.
 
-**Still open.** The transfer throttle also slows snapshots and backups (`transfer_throttle_does_not_slow_a_snapshot` and
-`transfer_throttle_does_not_slow_a_backup`, expected to fail). Their reads have the I/O class of transfers. Another class would also lose
-the adaptive limit that protects searches, and the operator's only limit on backups, so that change was not made.
+**Fixed later.** The transfer throttle also slowed snapshots, backups and the verification before a drop (`transfer_throttle_does_not_slow_*`), because
+their reads had the I/O class of transfers. The class of scrubbing would lose the adaptive limit that protects searches, and has a quarter of the disk share.
+They now have `BulkClass::Snapshot`, which keeps both. An operator no longer has a fixed limit on backups. The writes of a restore stay throttled.

@@ -60,7 +60,7 @@ pub(super) struct IoContext {
     commit_pool: ThreadPool,
     /// Bulk reads from the page cache.
     copy_pool: ThreadPool,
-    /// Copies from and to the page cache for [`BulkClass::Transfer`].
+    /// Copies from and to the page cache for [`BulkClass::Transfer`] and [`BulkClass::Snapshot`].
     transfer_copy_pool: ThreadPool,
     bulk_scheduler: BulkScheduler,
     descriptors: Arc<DescriptorCache>,
@@ -187,7 +187,7 @@ impl HostFile {
             // The pacer would charge the read to the disk, and mistake its speed for the disk's.
             IoPriority::Bulk(class) if !self.options.is_direct && self.is_cached(range).await? => {
                 let pool = match class {
-                    BulkClass::Transfer => &self.context.transfer_copy_pool,
+                    BulkClass::Transfer | BulkClass::Snapshot => &self.context.transfer_copy_pool,
                     _ => &self.context.copy_pool,
                 };
                 let read = BlockRead::new(self.get_file().await?, offset, length);

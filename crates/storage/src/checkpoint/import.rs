@@ -97,7 +97,7 @@ async fn validate_checkpoint(
     // A disk error is not the client's error.
     for file in &files {
         if file.is_suspect() {
-            file.verify_content(BulkClass::Transfer).await?;
+            file.verify_content(BulkClass::Snapshot).await?;
         }
     }
     Err(Error::InvalidInput(error.to_string()))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use liveshard_fault_tests::{REBUILD_DELAY, RECOVERY_TIMEOUT};
 use liveshard_model::{NodeId, Service, ShardId, ShardOperation};
+use liveshard_runtime::Failpoint;
 use liveshard_shard_map::Transfer;
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
@@ -12,16 +13,18 @@ use super::{transfer_progress::set_throttle, *};
 
 const REBUILD_START_TIMEOUT: Duration = REBUILD_DELAY.saturating_mul(3);
 
-/// The verification outlasts each test until `finish_with_replica_count` removes the throttle.
-async fn start_throttled_cluster(
+/// The verification outlasts each test until `finish_with_replica_count` releases its failpoints.
+async fn start_cluster_with_held_verification(
     simulation: &Simulation,
     replication_factor: u32,
-) -> (TestCluster, Workload) {
+) -> (TestCluster, Workload, Vec<Failpoint>) {
     let cluster = TestCluster::start(simulation, replication_factor as usize + 1).await;
     let workload = load_collection(&cluster, replication_factor).await;
     sleep(Duration::from_secs(8)).await;
-    set_throttle(&cluster.get_host(0), 10).await;
-    (cluster, workload)
+    let failpoints = Vec::from_iter(cluster.list_hosts().iter().map(|host| {
+        (host.machine.get_failpoints()).hold_failpoint("transfer.verify_kept_replica")
+    }));
+    (cluster, workload, failpoints)
 }
 
 fn find_transfer(cluster: &TestCluster) -> Option<Transfer> {
@@ -61,9 +64,10 @@ async fn wait_for_transfer(cluster: &TestCluster, is_expected: impl Fn(Transfer)
 async fn finish_with_replica_count(
     cluster: &TestCluster,
     workload: &Workload,
+    failpoints: Vec<Failpoint>,
     expected_count: usize,
 ) {
-    set_throttle(&cluster.list_running_hosts()[0], 0).await;
+    drop(failpoints);
     wait_until(RECOVERY_TIMEOUT, || {
         let shard = &cluster.get_collection(NAME).shards[0];
         shard.transfer.is_none()
@@ -75,9 +79,22 @@ async fn finish_with_replica_count(
 }
 
 #[test]
+fn transfer_throttle_does_not_slow_a_drop() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, failpoints) =
+            start_cluster_with_held_verification(&simulation, 3).await;
+        set_throttle(&cluster.get_host(0), 10).await;
+        cluster.set_replication_factor(NAME, 2).await;
+        wait_for_slow_drop(&cluster).await;
+        finish_with_replica_count(&cluster, &workload, failpoints, 2).await;
+    });
+}
+
+#[test]
 fn dead_replica_is_dropped_instead_of_a_live_one() {
     run_seeds(async |simulation| {
-        let (cluster, workload) = start_throttled_cluster(&simulation, 4).await;
+        let (cluster, workload, failpoints) =
+            start_cluster_with_held_verification(&simulation, 4).await;
         cluster.set_replication_factor(NAME, 3).await;
         let dropped_id = wait_for_slow_drop(&cluster).await;
         let dead_id = kill_kept_replica(&cluster, Some(dropped_id));
@@ -85,7 +102,7 @@ fn dead_replica_is_dropped_instead_of_a_live_one() {
             transfer.to_request().removed_node_id == Some(dead_id)
         })
         .await;
-        finish_with_replica_count(&cluster, &workload, 3).await;
+        finish_with_replica_count(&cluster, &workload, failpoints, 3).await;
         assert!((cluster.get_collection(NAME).shards[0].find_replica(dropped_id)).is_some());
     });
 }
@@ -93,7 +110,8 @@ fn dead_replica_is_dropped_instead_of_a_live_one() {
 #[test]
 fn rebuild_aborts_the_drop_of_an_operator() {
     run_seeds(async |simulation| {
-        let (cluster, workload) = start_throttled_cluster(&simulation, 4).await;
+        let (cluster, workload, failpoints) =
+            start_cluster_with_held_verification(&simulation, 4).await;
         let host = &cluster.list_first_shard_hosts(NAME)[1];
         let node_id = host.get_node_id();
         let replica_drop = host.run_request(async move |node| {
@@ -106,14 +124,15 @@ fn rebuild_aborts_the_drop_of_an_operator() {
             wait_for_transfer(&cluster, |transfer| transfer.added.is_some()).await;
         };
         assert!(tokio::join!(replica_drop, rebuild).0.is_err());
-        finish_with_replica_count(&cluster, &workload, 4).await;
+        finish_with_replica_count(&cluster, &workload, failpoints, 4).await;
     });
 }
 
 #[test]
 fn rebuild_aborts_the_drop_of_another_dead_replica() {
     run_seeds(async |simulation| {
-        let (cluster, workload) = start_throttled_cluster(&simulation, 5).await;
+        let (cluster, workload, failpoints) =
+            start_cluster_with_held_verification(&simulation, 5).await;
         let dead_id = kill_kept_replica(&cluster, None);
         sleep(Duration::from_secs(2)).await;
         cluster.set_replication_factor(NAME, 4).await;
@@ -121,14 +140,15 @@ fn rebuild_aborts_the_drop_of_another_dead_replica() {
         sleep(REBUILD_DELAY * 2).await;
         kill_kept_replica(&cluster, Some(dead_id));
         wait_for_transfer(&cluster, |transfer| transfer.added.is_some()).await;
-        finish_with_replica_count(&cluster, &workload, 4).await;
+        finish_with_replica_count(&cluster, &workload, failpoints, 4).await;
     });
 }
 
 #[test]
 fn higher_replication_factor_aborts_only_a_drop_that_it_makes_obsolete() {
     run_seeds(async |simulation| {
-        let (cluster, workload) = start_throttled_cluster(&simulation, 3).await;
+        let (cluster, workload, failpoints) =
+            start_cluster_with_held_verification(&simulation, 3).await;
         let list_replicas = || cluster.get_collection(NAME).shards[0].replicas.clone();
         let replicas = list_replicas();
         cluster.set_replication_factor(NAME, 1).await;
@@ -138,7 +158,7 @@ fn higher_replication_factor_aborts_only_a_drop_that_it_makes_obsolete() {
         assert_eq!(find_transfer(&cluster), transfer);
         cluster.set_replication_factor(NAME, 3).await;
         wait_until(REBUILD_START_TIMEOUT, || find_transfer(&cluster).is_none()).await;
-        finish_with_replica_count(&cluster, &workload, 3).await;
+        finish_with_replica_count(&cluster, &workload, failpoints, 3).await;
         assert_eq!(list_replicas(), replicas);
     });
 }

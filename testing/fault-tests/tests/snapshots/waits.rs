@@ -94,9 +94,7 @@ async fn check_beside_throttle(simulation: Simulation, run_operation: impl Async
     result.expect("the operation waits for the transfer throttle");
 }
 
-/// A known issue; see `journal/bugs/backups/hung-store-delayed-restores.md`.
 #[test]
-#[should_panic(expected = "waits for the transfer throttle")]
 fn transfer_throttle_does_not_slow_a_snapshot() {
     run_simulation(2, async |simulation| {
         let create_snapshot = async |host| drop(Snapshot::create(host, None).await.unwrap());
@@ -104,9 +102,7 @@ fn transfer_throttle_does_not_slow_a_snapshot() {
     });
 }
 
-/// A known issue; see `journal/bugs/backups/hung-store-delayed-restores.md`.
 #[test]
-#[should_panic(expected = "waits for the transfer throttle")]
 fn transfer_throttle_does_not_slow_a_backup() {
     run_simulation(3, async |simulation| {
         let create_full_backup = async |host: Host| {

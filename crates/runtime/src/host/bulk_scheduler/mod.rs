@@ -26,10 +26,14 @@ use super::{
 use crate::BulkClass;
 
 /// The requests of each [`BulkClass`] in one round.
-const CLASS_WEIGHTS: [u32; 5] = [8, 4, 2, 1, 1];
+const CLASS_WEIGHTS: [u32; 6] = [8, 4, 4, 2, 1, 1];
 
 /// The classes that [`CpuLimit`] applies to. Writes and free space depend on the others.
-const CPU_LIMITED_CLASSES: [usize; 2] = [BulkClass::Transfer as usize, BulkClass::Scrub as usize];
+const CPU_LIMITED_CLASSES: [usize; 3] = [
+    BulkClass::Transfer as usize,
+    BulkClass::Snapshot as usize,
+    BulkClass::Scrub as usize,
+];
 const IDLE_CPU_FACTOR: f64 = 0.2;
 
 /// A request waits for foreground requests for at most this multiple of the previous request's
@@ -268,12 +272,12 @@ mod tests {
     fn busy_classes_share_requests_by_weight() {
         let mut queue = Queue::new();
         queue.jobs.iter_mut().for_each(|jobs| jobs.push_back(()));
-        let mut request_counts = [0; 5];
-        for _ in 0..160 {
+        let mut request_counts = [0; 6];
+        for _ in 0..200 {
             let (class_index, job) = queue.pop_job(&[]).unwrap();
             request_counts[class_index] += 1;
             queue.jobs[class_index].push_back(job);
         }
-        assert_eq!(request_counts, [80, 40, 20, 10, 10]);
+        assert_eq!(request_counts, [80, 40, 40, 20, 10, 10]);
     }
 }
