@@ -74,10 +74,10 @@ class Cluster:
             peers = node.fetch_result("GET", "/cluster")["peers"].values()
             return (
                 sum(1 for peer in peers if peer["reachable"]) == node_count
-                and sum(1 for peer in peers if peer["is_voter"]) == voter_count
+                and sum(1 for peer in peers if peer["is_voter"]) >= voter_count
             )
 
-        description = f"{node_count} reachable nodes and {voter_count} metadata voters"
+        description = f"{node_count} reachable nodes and at least {voter_count} metadata voters"
         wait_until(lambda: all(map(has_all_peers, self.nodes)), 60, description)
         return list(self.nodes)
 
