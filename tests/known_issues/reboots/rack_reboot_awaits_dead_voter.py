@@ -47,7 +47,9 @@ def reboot_rack(cluster: Cluster, is_control: bool) -> str | None:
             and observer.try_upsert_ids("items", range(POINT_COUNT), 20, wait=True)
         )
 
-    wait_until(lambda: count_reachable_nodes() == 8 + is_control, 20, "the live nodes are reachable")
+    wait_until(
+        lambda: count_reachable_nodes() == 8 + is_control, 20, "the live nodes are reachable"
+    )
     if poll_until(is_serving, RECOVERY_TIMEOUT_SECONDS):
         return None
     log_message(observer.run_command("status").output)
