@@ -48,3 +48,36 @@ the weighted query in a second call. Cached counts would save that call, but wou
 Hashes, stems and stop words must equal Qdrant's, or migrated vectors would not match new queries. The NLTK lists of the
 `stop-words` crate were compared with Qdrant 1.21.0's for 11 languages. Ten are equal. English has 19 more
 contractions, which the default tokenizer splits anyway. No Qdrant server was available to compare vectors.
+
+## Search cost
+
+`sparse-index/examples/measure_search.rs` searches 1 million synthetic passages of about 50 terms. The figures are µs of CPU time per
+search, as the range of three runs on an overloaded machine.
+
+| Variant | 2 terms, 73,000 postings | 6 terms, 209,000 | 30 terms, 1,027,000 |
+| --- | --- | --- | --- |
+| First version, optional share 0.7 | 574 to 675 | 979 to 1,324 | 3,501 to 4,045 |
+| With a linear search for the end of a window, and a vectorized scan for candidates | 184 to 263 | 452 to 634 | 2,233 to 2,639 |
+| The same, with the share 1, as in textbook MaxScore | 226 to 294 | 807 to 885 | 3,588 to 4,139 |
+| The same, without any skipping | 239 to 291 | 524 to 563 | 2,099 to 2,692 |
+| **The same, with the share 0.4** | 213 to 228 | 429 to 485 | 1,615 to 1,972 |
+
+The guess that skipping dominates was wrong. Adding a posting costs about 2 ns, so lookups pay only for few candidates, and
+skipping gains about a fifth. The generator's values vary little between blocks, which is unfavorable for block maxima. The first
+version spent 22% of its search time on the cache misses of one binary search. The two changes of the second row were not timed separately.
+
+Building costs 3 µs per vector, merging 1.5 µs and loading 0.3 µs. A file has 395 bytes per vector.
+
+With 64 shards, a search of 500,000 real passages costs 2.1 ms instead of 0.5 ms. The probable cause is that each term is looked up in
+every segment of every shard, once for `idf` and once for the search. The plan now looks up only the first shard, which was not timed alone.
+
+## Other suites
+
+Of the 35 tests that `-k sparse` selects in the Python client's congruence files for sparse search, IDF, updates,
+recommendations and queries, 28 pass. Three need `mmr`, example scoring or `relevance_feedback`. Four expect an invalid write to apply in part.
+
+## Not built
+
+- `match.prefix` through an index. Keyword indexes hold hashes, so it needs a new field type with prefix terms, which facets and
+  `match.except` must skip, and a fallback for `prefix: true` at cluster version 3.
+- `scoring`, stemmers and stop words in a text index, and the multilingual tokenizer.
