@@ -57,5 +57,13 @@ The transfer is an ordinary rebuild, so it needs no new command. It starts only 
 
 ## Results
 
+The three faults on real processes, one run each, with a debug build on a busy machine. No request failed.
+
+| Fault | Now |
+| --- | --- |
+| The slow disk under the bulk load | The shard is `Degraded` and the replica `lagging`, so the reboot does not start. |
+| The slow disk under 5 MiB/s | The p99 is 8 ms through the other nodes, and 9 ms through the slow one. |
+| The leader's slow link | The leader yields within the first 10 s, in which no request took more than 832 ms. In the next 110 s, the search p99 is 6 to 10 ms. |
+
 `recovery/slow_replicas.rs` uses a new bandwidth limit of the simulated network. Five of its tests fail without the change.
 `write_flood_starts_no_rebuild` guards the rate rule, and passes without any replacement too.
