@@ -20,6 +20,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Bounding what one log entry does](decisions/bounded-writes.md)
 - [Bulk I/O pacing](decisions/bulk-io-pacing.md)
 - [The duration of CI](decisions/ci-duration.md)
+- [A budget of codes for hard queries](decisions/code-budget.md)
 - [Training, distributing and replacing codebooks](decisions/codebook-lifecycle.md)
 - [A review of consensus, reads and old disks](decisions/consensus-review.md)
 - [Repairing corrupt files](decisions/corruption-repair.md)
@@ -39,9 +40,13 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Only a recovery changes the membership unsafely](decisions/guarded-removals.md)
 - [`drop_replica` ignored `min_active`](decisions/guarded-replica-drops.md)
 - [Which of Qdrant's request fields were ignored](decisions/ignored-request-fields.md)
+- [Backups of tens of terabytes](decisions/large-backups.md)
+- [Compaction, opening and checkpoints of large replicas](decisions/large-replicas.md)
 - [Recovering without a majority](decisions/majority-loss.md)
 - [Membership and delivery of the shard map](decisions/membership.md)
+- [One memory account per node](decisions/memory-account.md)
 - [Memory per point](decisions/memory.md)
+- [The metadata group survives a rack and one more node](decisions/metadata-group-size.md)
 - [A migration pass locks its target](decisions/migration-lock.md)
 - [Migration from Qdrant](decisions/migration.md)
 - [No node serves below cluster version 3](decisions/minimum-cluster-version.md)
@@ -55,29 +60,36 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A description had outdated parameters](decisions/outdated-descriptions.md)
 - [Refusing requests under overload](decisions/overload.md)
 - [Every local user could read the data](decisions/private-files.md)
+- [A plan per query, and no work per row or list](decisions/probe-plans.md)
 - [Independent check of the promises](decisions/promise-check.md)
 - [Converting two protocols into one model](decisions/protocol-conversion.md)
 - [Publishing shard maps and tables: RCU, epochs or reference counts](decisions/publishing-shard-tables.md)
 - [Replacing a rack under load](decisions/rack-replacement.md)
 - [An own Raft core instead of openraft](decisions/raft-core.md)
 - [The read barrier](decisions/read-barrier.md)
+- [Frames for the parts of wide reads](decisions/read-frames.md)
 - [Choosing replicas, retrying and hedging](decisions/read-routing.md)
 - [Readiness and shutdown](decisions/readiness.md)
 - [Filling new nodes, rebalancing and maintenance](decisions/rebalancing.md)
 - [Latency and rate during a rebuild](decisions/rebuild-latency.md)
 - [Queries with few nonzero coordinates had a recall of 0.86](decisions/recall-of-sparse-queries.md)
 - [Each metadata recovery has a random id](decisions/recovery-history.md)
+- [Health includes lag](decisions/replica-lag.md)
 - [Replica placement](decisions/replica-placement.md)
 - [Isolating expensive requests](decisions/request-isolation.md)
 - [Waits after a restart that stay](decisions/restart-waits.md)
+- [The baseline of the `backup` benchmark](decisions/restore-benchmark-baseline.md)
 - [Retries](decisions/retries.md)
 - [Lowering the cost of a search](decisions/search-cost.md)
 - [Delegating wide searches](decisions/search-delegation.md)
+- [Planning a search once, and rescoring it globally](decisions/search-phases.md)
 - [Peer encryption, client access control and parser fuzzing](decisions/security.md)
+- [The server binary links no test code](decisions/server-without-test-code.md)
 - [The random whole-cluster fault test](decisions/simulation.md)
 - [Deterministic simulation](decisions/simulator.md)
 - [A shard logs the hashes of its snapshots](decisions/snapshot-hashes.md)
 - [Snapshots and restores](decisions/snapshots-and-restores.md)
+- [Sparse vectors](decisions/sparse-vectors.md)
 - [Consistent pages of an approximate search](decisions/stable-pages.md)
 - [Staged installs](decisions/staged-install.md)
 - [Standard terms for private metaphors](decisions/standard-vocabulary.md)
@@ -95,6 +107,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The cost of a search outside the index](decisions/wakeups.md)
 - [The shared write-ahead log](decisions/wal.md)
 - [Lowering the cost of a write](decisions/write-cost.md)
+- [A queue of writes before the log](decisions/write-queue.md)
 
 ## bugs/api
 
