@@ -23,11 +23,14 @@ pub struct CodebookManager {
     pub(crate) reconciler: Reconciler,
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) executor: Arc<QueryExecutor>,
+    /// Smaller collections, and all below cluster version 4, are trained in one level.
+    pub(crate) min_split_vector_count: u64,
     /// Has an entry only while this node is the collection's trainer.
     pub(crate) measured_recalls: Mutex<BTreeMap<CollectionId, Measurements>>,
 }
 
 impl CodebookManager {
+    #[expect(clippy::too_many_arguments, reason = "one per field")]
     pub fn new(
         runtime: Runtime,
         transport: Transport,
@@ -36,6 +39,7 @@ impl CodebookManager {
         reconciler: Reconciler,
         reader: Arc<ShardReader>,
         executor: Arc<QueryExecutor>,
+        min_split_vector_count: u64,
     ) -> Arc<Self> {
         Arc::new(Self {
             measured_recalls: Mutex::default(),
@@ -46,6 +50,7 @@ impl CodebookManager {
             reconciler,
             reader,
             executor,
+            min_split_vector_count,
         })
     }
 }

@@ -1,13 +1,13 @@
 //! Draws vectors from the shards of a collection.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use liveshard_model::{Result, ShardId, Vector, VectorName};
 use liveshard_query::GroupedViews;
 use liveshard_read::{ReadOperation, read_shards};
 use liveshard_routing::{CollectionResult, ResolvedCollection};
-use liveshard_runtime::{Pool, Runtime};
+use liveshard_runtime::{Backoff, Pool, Runtime};
 use liveshard_shard_map::Collection;
 use liveshard_transport::TrafficClass;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,10 @@ use crate::manager::CodebookManager;
 
 const BATCH_BYTES: usize = 8 << 20;
 const CONCURRENT_BATCH_COUNT: usize = 4;
+
+/// A large sample takes many minutes, which the failover of one shard must not waste.
+const LARGE_SAMPLE_BACKOFF: Backoff =
+    Backoff::for_background().with_timeout(Duration::from_secs(60));
 
 /// Reads the positions `range` of one shard's sample of `vector_count` vectors.
 #[derive(Serialize, Deserialize)]
@@ -66,8 +70,7 @@ pub(crate) fn sample_vectors<'a>(
     vector_count: usize,
 ) -> impl Stream<Item = CollectionResult<Vector>> + Send + use<'a> {
     let vector_count = vector_count.div_ceil(collection.shards.len());
-    let batch_size =
-        BATCH_BYTES / (collection.config.vectors[vector_name].dimension * size_of::<f32>());
+    let batch_size = compute_batch_size(collection, vector_name);
     let mut reads = Vec::new();
     for shard_id in (0..collection.config.shard_count).map(ShardId) {
         let seed = manager.runtime.generate_random_u64();
@@ -78,17 +81,62 @@ pub(crate) fn sample_vectors<'a>(
                 seed,
                 range: start..start + batch_size,
             };
-            reads.push(async move {
-                let resolved = ResolvedCollection::from_collection(collection.clone());
-                Ok(
-                    read_shards(&manager.reader, &resolved, &[shard_id], operation)
-                        .await?
-                        .remove(0),
-                )
-            });
+            reads.push(read_batch(manager, collection, shard_id, operation));
         }
     }
     stream::iter(reads).buffered(CONCURRENT_BATCH_COUNT)
+}
+
+/// Like `sample_vectors`, for millions of vectors. Each batch is a sample of its own, so its cost does
+/// not grow with `vector_count`, but a vector can be in several batches.
+pub(crate) fn stream_large_sample<'a>(
+    manager: &'a CodebookManager,
+    collection: &'a Arc<Collection>,
+    vector_name: &'a str,
+    vector_count: usize,
+) -> impl Stream<Item = CollectionResult<Vector>> + Send + use<'a> {
+    let shard_count = collection.shards.len();
+    let shard_vector_count = vector_count.div_ceil(shard_count);
+    let round_count = shard_vector_count.div_ceil(compute_batch_size(collection, vector_name));
+    let read_with_retries = move |batch_index: usize| {
+        let batch_size = shard_vector_count.div_ceil(round_count);
+        let shard_id = ShardId((batch_index % shard_count) as _);
+        let seed = manager.runtime.generate_random_u64();
+        let read = move || {
+            let operation = SampleVectors {
+                vector_name: vector_name.to_owned(),
+                vector_count: batch_size,
+                seed,
+                range: 0..batch_size,
+            };
+            async move {
+                manager
+                    .runtime
+                    .pass_failpoint("node.read_large_sample")
+                    .await;
+                read_batch(manager, collection, shard_id, operation).await
+            }
+        };
+        LARGE_SAMPLE_BACKOFF.retry_operation(read, |_| true)
+    };
+    stream::iter(0..round_count * shard_count)
+        .map(read_with_retries)
+        .buffered(CONCURRENT_BATCH_COUNT)
+}
+
+fn compute_batch_size(collection: &Collection, vector_name: &str) -> usize {
+    BATCH_BYTES / (collection.config.vectors[vector_name].dimension * size_of::<f32>())
+}
+
+async fn read_batch(
+    manager: &CodebookManager,
+    collection: &Arc<Collection>,
+    shard_id: ShardId,
+    operation: SampleVectors,
+) -> CollectionResult<Vector> {
+    let resolved = ResolvedCollection::from_collection(collection.clone());
+    let mut batches = read_shards(&manager.reader, &resolved, &[shard_id], operation).await?;
+    Ok(batches.remove(0))
 }
 
 /// Concatenates the batches of `sample_vectors`, for a small `vector_count`.

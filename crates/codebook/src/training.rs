@@ -8,8 +8,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use liveshard_index::{
     DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due, train_codebook,
+    train_split_codebook,
 };
-use liveshard_model::{CollectionId, Error, VectorName};
+use liveshard_model::{ClusterVersion, CollectionId, Error, VectorName};
 use liveshard_read::read_statistics;
 use liveshard_replica::ShardReplica;
 use liveshard_routing::{CollectionResult, get_codebook, get_local_replica};
@@ -21,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     manager::CodebookManager,
     recall::{RecallBaseline, refresh_recall},
-    sampling::{collect_sample, sample_vectors},
+    sampling::{collect_sample, sample_vectors, stream_large_sample},
     schedule::{CheckSchedule, WriteCounters},
 };
 
@@ -267,6 +268,12 @@ async fn replace_codebook(
         vector_count,
         manager.runtime.generate_random_u64(),
     );
+    // Release 0.3.0 cannot read a codebook of more than 65,535 lists, or its codes.
+    let is_split = vector_count >= manager.min_split_vector_count
+        && manager.runtime.get_cluster_version() >= ClusterVersion::V4;
+    if is_split {
+        sample = sample.for_splitting();
+    }
     let target_count = sample.get_target_count();
     let sample_count = target_count.min(compute_max_sample_count(
         manager.runtime.get_available_memory_bytes(),
@@ -288,7 +295,13 @@ async fn replace_codebook(
     if is_empty {
         return Err(Error::NotFound("all vectors were deleted during the sampling".into()).into());
     }
-    let codebook = train_codebook(sample, &runner).await;
+    let codebook = if is_split {
+        let available_bytes = manager.runtime.get_available_memory_bytes() as usize;
+        let stream_vectors = |count| stream_large_sample(manager, collection, vector_name, count);
+        train_split_codebook(sample, available_bytes, stream_vectors, &runner).await?
+    } else {
+        train_codebook(sample, &runner).await
+    };
     let (list_count, estimated_recall) =
         (codebook.get_list_count(), codebook.get_estimated_recall());
     let content = runner.run_job(move || codebook.to_bytes()).await;

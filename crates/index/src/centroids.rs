@@ -14,6 +14,9 @@ use crate::tolerance::is_within_tolerance;
 /// Codebooks and probe plans store it as a varint. For codes and segments, see `CodeLayout`.
 pub type ListId = u32;
 
+/// Only a codebook of more than 65,535 lists has more groups.
+const MAX_SCORED_GROUP_COUNT: usize = 1200;
+
 /// A list, or a group of lists, with the score of its centroid.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScoredList {
@@ -31,23 +34,8 @@ pub struct Centroids {
 }
 
 impl Centroids {
-    fn from_vectors(vectors: &[f32], origin: &[f32]) -> Self {
-        Self::from_quantized(
-            QuantizedVectors::from_vectors(vectors, origin.len()),
-            origin,
-        )
-    }
-
-    fn from_quantized(vectors: QuantizedVectors, origin: &[f32]) -> Self {
-        let (squared_norms, lengths) = (0..vectors.len())
-            .map(|index| vectors.decode_vector(index))
-            .map(|vector| {
-                (
-                    compute_dot(&vector, &vector),
-                    compute_squared_distance(&vector, origin).sqrt(),
-                )
-            })
-            .unzip();
+    fn new(vectors: QuantizedVectors, origin: &[f32]) -> Self {
+        let (squared_norms, lengths) = compute_norms(&vectors, origin);
         Self {
             vectors,
             squared_norms,
@@ -62,9 +50,9 @@ impl Centroids {
     }
 
     fn is_consistent(&self, origin: &[f32]) -> bool {
-        let expected = Self::from_quantized(self.vectors.clone(), origin);
-        (self.squared_norms.iter().zip(expected.squared_norms))
-            .chain(self.lengths.iter().zip(expected.lengths))
+        let (squared_norms, lengths) = compute_norms(&self.vectors, origin);
+        (self.squared_norms.iter().zip(squared_norms))
+            .chain(self.lengths.iter().zip(lengths))
             .all(|(&actual, expected)| is_within_tolerance(actual, expected, expected))
     }
 
@@ -131,6 +119,9 @@ pub struct CentroidTable {
     code_scales: Vec<f32>,
     /// For Euclidean queries, then for dot product queries. The latter are linear in the anchor.
     code_biases: [Vec<f32>; 2],
+    /// Has the centroids of `groups` as its lists, if they are too many to score exactly.
+    #[serde(skip)]
+    pub group_table: Option<Box<CentroidTable>>,
 }
 
 impl CentroidTable {
@@ -139,31 +130,31 @@ impl CentroidTable {
     pub const OUTLIER_GROUP: ListId = 0;
 
     /// Each element of `groups` holds the concatenated centroids of one group.
-    pub fn from_groups(groups: &[Vec<f32>], origin: &[f32]) -> Self {
+    pub fn from_groups(groups: impl IntoIterator<Item: AsRef<[f32]>>, origin: &[f32]) -> Self {
         let dimension = origin.len();
-        let groups: Vec<&[f32]> = groups
-            .iter()
-            .map(Vec::as_slice)
-            .filter(|group| !group.is_empty())
-            .collect();
-        let means: Vec<f32> = groups
-            .iter()
-            .flat_map(|group| compute_mean(group.chunks_exact(dimension)))
-            .collect();
+        let mut lists = QuantizedVectors::from_vectors(&[], dimension);
+        let (mut means, mut group_lists) = (Vec::new(), Vec::new());
+        for centroids in groups {
+            let (centroids, start) = (centroids.as_ref(), lists.len());
+            if !centroids.is_empty() {
+                lists.push_vectors(centroids);
+                means.extend(compute_mean(centroids.chunks_exact(dimension)));
+                group_lists.push(start..lists.len());
+            }
+        }
+        assert!(lists.len() <= MAX_WIDE_LIST_COUNT);
         let mut table = Self {
-            lists: Centroids::from_vectors(&groups.concat(), origin),
-            groups: Centroids::from_vectors(&means, origin),
-            group_lists: Vec::new(),
+            lists: Centroids::new(lists, origin),
+            groups: Centroids::new(QuantizedVectors::from_vectors(&means, dimension), origin),
+            group_lists,
             list_groups: Vec::new(),
             codes: Vec::new(),
             code_scales: Vec::new(),
             code_biases: Default::default(),
+            group_table: None,
         };
-        assert!(table.get_list_count() <= MAX_WIDE_LIST_COUNT);
-        for (group, centroids) in groups.iter().enumerate() {
-            let start = table.list_groups.len();
-            let lists = start..start + centroids.len() / dimension;
-            for list in lists.clone() {
+        for group in 0..table.group_lists.len() {
+            for list in table.group_lists[group].clone() {
                 let residual = table.compute_residual(list, group);
                 let (scale, biases) = append_list_code(&residual, &mut table.codes);
                 table.list_groups.push(group as ListId);
@@ -171,9 +162,19 @@ impl CentroidTable {
                 table.code_biases[0].push(biases[0]);
                 table.code_biases[1].push(biases[1]);
             }
-            table.group_lists.push(lists);
         }
+        table.derive_group_table(origin);
         table
+    }
+
+    /// Requires `has_valid_sizes`.
+    pub fn derive_group_table(&mut self, origin: &[f32]) {
+        let vectors = &self.groups.vectors;
+        if vectors.len() > MAX_SCORED_GROUP_COUNT {
+            let centroids = (0..vectors.len()).flat_map(|group| vectors.decode_vector(group));
+            let table = Self::from_groups(vec![Vec::from_iter(centroids)], origin);
+            self.group_table = Some(Box::new(table));
+        }
     }
 
     fn compute_residual(&self, list: usize, group: usize) -> Residual {
@@ -348,6 +349,19 @@ impl CentroidTable {
             .map(estimate_score)
             .collect()
     }
+}
+
+/// Returns `Centroids::squared_norms` and `Centroids::lengths`.
+fn compute_norms(vectors: &QuantizedVectors, origin: &[f32]) -> (Vec<f32>, Vec<f32>) {
+    (0..vectors.len())
+        .map(|index| vectors.decode_vector(index))
+        .map(|vector| {
+            (
+                compute_dot(&vector, &vector),
+                compute_squared_distance(&vector, origin).sqrt(),
+            )
+        })
+        .unzip()
 }
 
 /// Appends the sign code of a list's `residual` to `codes`, and returns its scale and its biases.

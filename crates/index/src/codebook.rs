@@ -1,8 +1,8 @@
 //! The codebook and its file format.
 
 use bytes::Bytes;
-use liveshard_model::VectorParams;
 use liveshard_model::format::{TAGGED_FILE_VERSION, decode_file_body, select_file_body};
+use liveshard_model::{ClusterVersion, VectorParams};
 use serde::{Deserialize, Serialize};
 
 use crate::FormatError;
@@ -53,6 +53,14 @@ impl Codebook {
         self.table.get_list_count()
     }
 
+    /// The lowest version at which nodes may store the codebook and its codes.
+    pub fn get_min_cluster_version(&self) -> ClusterVersion {
+        match self.get_layout().is_wide() {
+            true => ClusterVersion::V4,
+            false => ClusterVersion::V1,
+        }
+    }
+
     /// The recall@10 of the default effort, measured during training.
     pub fn get_estimated_recall(&self) -> f32 {
         self.estimated_recall
@@ -92,6 +100,7 @@ impl Codebook {
         let mut codebook: Self = decode_file_body(version, body)
             .map_err(|error| FormatError(format!("codebook body: {error}")))?;
         FormatError::check_consistency("codebook array sizes", codebook.has_valid_sizes())?;
+        codebook.table.derive_group_table(&codebook.space.origin);
         codebook.is_consistent =
             codebook.space.is_consistent() && codebook.table.is_consistent(&codebook.space.origin);
         Ok(codebook)

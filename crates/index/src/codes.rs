@@ -219,24 +219,32 @@ impl Residual {
 
 /// Returns a vector with the direction of a row's code, and about the length of its residual.
 pub fn decode_residual(layout: CodeLayout, primary_entry: &[u8], refinement: &[u8]) -> Vec<f32> {
-    let (plane_bytes, plane_count) = (
-        layout.get_plane_bytes(),
-        layout.get_refinement_plane_count(),
-    );
-    let mut levels = vec![[0_u64; 8]; plane_bytes / 8];
-    let planes = refinement.chunks_exact(plane_bytes).take(plane_count);
-    for plane in [&primary_entry[..plane_bytes]].into_iter().chain(planes) {
+    let sign_plane = &primary_entry[..layout.get_plane_bytes()];
+    if layout.get_refinement_plane_count() > 0 {
+        return decode_refined_code(sign_plane, refinement);
+    }
+    let scale = read_trailer::<EntryTrailer>(primary_entry).scale;
+    decode_planes(sign_plane, &[], scale * (1.0 - SIGN_CODE_VARIANCE).sqrt())
+}
+
+/// Decodes the outputs of `Residual::append_sign_code` and `Residual::append_refinement`.
+pub fn decode_refined_code(sign_plane: &[u8], refinement: &[u8]) -> Vec<f32> {
+    let lower_planes = &refinement[..refinement.len() - size_of::<RefinementTrailer>()];
+    let scale = read_trailer::<RefinementTrailer>(refinement).scale;
+    decode_planes(sign_plane, lower_planes, scale)
+}
+
+fn decode_planes(sign_plane: &[u8], lower_planes: &[u8], scale: f32) -> Vec<f32> {
+    let mut levels = vec![[0_u64; 8]; sign_plane.len() / 8];
+    let lower_planes = lower_planes.chunks_exact(sign_plane.len());
+    let max_level = f32::from((2_u8 << lower_planes.len()) - 1);
+    for plane in [sign_plane].into_iter().chain(lower_planes) {
         for (words, &bytes) in levels.iter_mut().zip(plane.as_chunks().0) {
             for (shift, word) in words.iter_mut().enumerate() {
                 *word = *word << 1 | u64::from_le_bytes(bytes) >> shift & 0x0101_0101_0101_0101;
             }
         }
     }
-    let scale = match plane_count {
-        0 => read_trailer::<EntryTrailer>(primary_entry).scale * (1.0 - SIGN_CODE_VARIANCE).sqrt(),
-        _ => read_trailer::<RefinementTrailer>(refinement).scale,
-    };
-    let max_level = f32::from((2_u8 << plane_count) - 1);
     let levels: &[u8] = bytemuck::cast_slice(&levels);
     Vec::from_iter(
         levels

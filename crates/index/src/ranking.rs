@@ -6,12 +6,18 @@ use crate::centroids::{CentroidTable, ListId, ScoredList};
 use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
 
+/// Makes the cost of encoding a vector almost independent of the list count, from 200,000 lists.
+const MAX_ESTIMATES_PER_LIST: usize = 384;
+const MIN_GROUP_BATCH_LEN: usize = 64;
+
 /// Yields every grouped list once, in approximately descending order of rank, with exact scores.
 pub struct ListRanker<'a> {
     table: &'a CentroidTable,
     query: &'a Query,
     /// Groups whose lists have no estimates yet, best last.
     pending_groups: Vec<ScoredList>,
+    /// Yields further `pending_groups`, if the table has a `group_table`.
+    group_ranker: Option<Box<ListRanker<'a>>>,
     estimated_lists: Vec<ListId>,
     /// One per estimated list. The lists that have exact scores are taken.
     estimate_keys: Vec<i32>,
@@ -21,14 +27,25 @@ pub struct ListRanker<'a> {
 
 impl<'a> ListRanker<'a> {
     pub fn new(table: &'a CentroidTable, query: &'a Query) -> Self {
-        let mut groups = table.score_groups(query);
-        let outlier_group = groups.swap_remove(CentroidTable::OUTLIER_GROUP as usize);
-        let mut pending_groups = table.groups.sort_by_rank(query, &groups);
-        pending_groups.push(outlier_group);
+        let group_ranker =
+            (table.group_table.as_deref()).map(|groups| Box::new(Self::new(groups, query)));
+        let pending_groups = if group_ranker.is_some() {
+            let list = CentroidTable::OUTLIER_GROUP;
+            let mut groups = vec![ScoredList { list, score: 0.0 }];
+            table.groups.compute_scores(query, &mut groups);
+            groups
+        } else {
+            let mut groups = table.score_groups(query);
+            let outlier_group = groups.swap_remove(CentroidTable::OUTLIER_GROUP as usize);
+            groups = table.groups.sort_by_rank(query, &groups);
+            groups.push(outlier_group);
+            groups
+        };
         Self {
             table,
             query,
             pending_groups,
+            group_ranker,
             estimate_keys: Vec::new(),
             estimated_lists: Vec::new(),
             scored_lists: Vec::new(),
@@ -45,8 +62,9 @@ impl<'a> ListRanker<'a> {
             .table
             .get_group_lists(CentroidTable::OUTLIER_GROUP)
             .len();
-        let estimated_target =
-            outlier_count + 3 * (total_count * self.table.get_list_count()).isqrt();
+        let estimated_target = outlier_count
+            + (3 * (total_count * self.table.get_list_count()).isqrt())
+                .min(MAX_ESTIMATES_PER_LIST * total_count);
         let scored_count = self.taken_count + self.scored_lists.len();
         self.estimate_lists(estimated_target.max(scored_target));
         let indexes = take_best_indexes(
@@ -73,13 +91,24 @@ impl<'a> ListRanker<'a> {
         lists
     }
 
+    fn take_group(&mut self) -> Option<ScoredList> {
+        if self.pending_groups.is_empty()
+            && let Some(ranker) = &mut self.group_ranker
+        {
+            self.pending_groups = ranker.take_lists(MIN_GROUP_BATCH_LEN.max(ranker.taken_count));
+            (self.pending_groups).retain(|group| group.list != CentroidTable::OUTLIER_GROUP);
+            self.pending_groups.reverse();
+        }
+        self.pending_groups.pop()
+    }
+
     /// Estimates the lists of the best groups, until at least `target_count` lists have estimates.
     fn estimate_lists(&mut self, target_count: usize) {
         let mut groups = Vec::with_capacity(self.pending_groups.len());
         self.estimated_lists
             .reserve(target_count.min(self.table.get_list_count()));
         while self.estimated_lists.len() < target_count
-            && let Some(group) = self.pending_groups.pop()
+            && let Some(group) = self.take_group()
         {
             let lists = self.table.get_group_lists(group.list);
             self.estimated_lists
@@ -140,6 +169,32 @@ mod tests {
             assert_eq!(first_lists[..4], lists[..4]);
             lists.sort_by_key(|scored| scored.list);
             assert!(lists.iter().map(|scored| scored.list).eq(0..210));
+        }
+    }
+
+    #[test]
+    fn ranker_of_many_groups_yields_each_list_once_and_the_nearest_one_first() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut add_noise = |center: &[f32]| {
+            Vec::from_iter(
+                center
+                    .iter()
+                    .map(|value| value + random.random_range(-1.0..1.0)),
+            )
+        };
+        let groups = Vec::from_iter((0..2000).map(|_| {
+            let center = add_noise(&[0.0; 128]).repeat(3);
+            add_noise(&center)
+        }));
+        let table = CentroidTable::from_groups(&groups, &[0.0; 128]);
+        assert!(table.group_table.is_some());
+        for list in (0..6000).step_by(599) {
+            let query = Query::from_point(add_noise(&table.lists.vectors.decode_vector(list)));
+            let mut ranker = ListRanker::new(&table, &query);
+            let mut lists = [ranker.take_lists(1), ranker.take_lists(7000)].concat();
+            assert_eq!(lists[0].list as usize, list);
+            lists.sort_by_key(|scored| scored.list);
+            assert!(lists.iter().map(|scored| scored.list).eq(0..6000));
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct NodeOptions {
     pub replication: ReplicationOptions,
     pub storage: StorageOptions,
     pub wal: WalOptions,
+    /// The collection size from which a codebook is trained in two levels. Only tests change it.
+    pub min_split_vector_count: u64,
     /// The period in which each file is verified once. Zero disables the scrub.
     pub scrub_interval: Duration,
     /// Whether a node with a corrupt WAL rejoins even if a group has no majority without it.
@@ -67,6 +69,7 @@ impl NodeOptions {
             cluster,
             storage: StorageOptions::default(),
             wal: WalOptions::default(),
+            min_split_vector_count: liveshard_codebook::MIN_SPLIT_VECTOR_COUNT,
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             rejoins_if_wal_is_corrupt: false,
             salvages_corrupt_wal: false,
@@ -194,6 +197,7 @@ pub(crate) async fn start_components(
         reconciler.clone(),
         reader.clone(),
         executor.clone(),
+        options.min_split_vector_count,
     );
     let snapshot_server = SnapshotServer::new(
         runtime.clone(),

@@ -109,6 +109,14 @@ impl CodebookStore {
             .run_blocking(Pool::Background, job)
             .await;
         let codebook = codebook.map_err(|error| Error::Internal(error.to_string()))?;
+        // A backup can come from a cluster of a later version.
+        let min_version = codebook.get_min_cluster_version();
+        if self.directory.runtime.get_cluster_version() < min_version {
+            return Err(Error::InvalidInput(format!(
+                "a codebook of {} lists requires cluster version {min_version}",
+                codebook.get_list_count()
+            )));
+        }
         let file = self.directory.write_file(content).await?;
         self.directory.sync_names().await?;
         Ok(self.insert_codebook(codebook, file))

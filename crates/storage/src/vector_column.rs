@@ -5,7 +5,7 @@ use std::{iter, ops::Deref, sync::Arc};
 use bytes::Bytes;
 use liveshard_model::{ContentHash, Result, Vector, VectorParams};
 use liveshard_rows::{Row, RowSet};
-use rand::{SeedableRng, seq::IteratorRandom};
+use rand::{SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
@@ -130,14 +130,26 @@ impl VectorColumn {
         Self::read_with_priority(rows, ReadPriority::Bulk).await
     }
 
-    /// Draws up to `row_count` distinct rows uniformly and returns them in disk order. The cost is
-    /// linear in the size of the column, so call it on the background pool.
+    /// Draws up to `row_count` distinct rows uniformly and returns them in disk order. The cost
+    /// includes a pass over the words of the column's row set, so call it on the background pool.
     pub fn sample_rows(&self, row_count: usize, seed: u64) -> Vec<Row> {
         let mut generator = ChaCha8Rng::seed_from_u64(seed);
-        let rows = self
-            .rows
-            .iter()
-            .choose_multiple(&mut generator, row_count.min(self.rows.len()));
+        let total_count = self.rows.len();
+        let mut ranks =
+            index::sample(&mut generator, total_count, row_count.min(total_count)).into_vec();
+        ranks.sort_unstable();
+        let mut rows = Vec::with_capacity(ranks.len());
+        let (mut ranks, mut first_rank) = (ranks.into_iter().peekable(), 0);
+        for (first_index, leaf) in self.rows.as_words().iterate_leaves() {
+            for (word_index, &word) in (first_index..).zip(leaf) {
+                let end_rank = first_rank + word.count_ones() as usize;
+                while let Some(rank) = ranks.next_if(|&rank| rank < end_rank) {
+                    let bits = (first_rank..rank).fold(word, |bits, _| bits & (bits - 1));
+                    rows.push(word_index * 64 + bits.trailing_zeros());
+                }
+                first_rank = end_rank;
+            }
+        }
         self.log.sort_rows(rows)
     }
 

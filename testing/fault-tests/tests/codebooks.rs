@@ -6,10 +6,13 @@ use std::{
 };
 
 use liveshard_fault_tests::{TestCluster, create_collection_request};
-use liveshard_index::Codebook;
+use liveshard_index::{
+    Codebook, InlineRunner, MIN_SPLIT_VECTOR_COUNT, TrainingSample, train_split_codebook,
+};
 use liveshard_model::{
-    ContentHash, CreateCollection, Distance, Payload, Point, PointId, QueryRequest, QueryTarget,
-    SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams, WriteRequest,
+    ClusterVersion, ContentHash, CreateCollection, Distance, Payload, Point, PointId, QueryRequest,
+    QueryTarget, SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams,
+    WriteRequest,
 };
 use liveshard_shard_map::{CodebookInfo, Command};
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
@@ -400,5 +403,86 @@ fn dot_codebook_without_a_length_list_is_replaced_once() {
             replace_vectors(&cluster, delay, create_vector).await,
             new_hash
         );
+    });
+}
+
+#[test]
+fn large_collection_is_trained_in_two_levels_only_at_cluster_version_4() {
+    for version in [ClusterVersion::V3, ClusterVersion::V4] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start_with_options(&simulation, 3, move |options| {
+                options.cluster.max_cluster_version = version;
+                options.min_split_vector_count = 0;
+            });
+            let cluster = create_collection(cluster.await, Distance::Cosine).await;
+            let reads = Vec::from_iter((cluster.list_hosts().iter()).map(|host| {
+                host.machine
+                    .get_failpoints()
+                    .count_hits("node.read_large_sample")
+            }));
+            let create_vector = |id| generate_clustered_vector(id, 1.0);
+            replace_vectors(&cluster, Duration::from_secs(70), create_vector).await;
+            let is_split = reads.iter().any(|reads| reads.get_hit_count() > 0);
+            assert_eq!(is_split, version == ClusterVersion::V4);
+            assert_estimates(&cluster, 0.95..=1.0).await;
+        });
+    }
+}
+
+/// Has about 70,000 lists, so their ids exceed 16 bits.
+fn train_wide_codebook(params: VectorParams) -> Codebook {
+    let next_id = std::cell::Cell::new(100_000);
+    let generate_batch = |count: usize| {
+        let start = next_id.replace(next_id.get() + count as u64);
+        let vectors = (start..next_id.get()).map(|id| generate_clustered_vector(id, 1.0).to_vec());
+        Vec::from_iter(vectors).concat()
+    };
+    let mut sample = TrainingSample::new(params, MIN_SPLIT_VECTOR_COUNT, 1).for_splitting();
+    sample.push_vectors(&generate_batch(sample.get_target_count()));
+    let stream_vectors = |count: usize| {
+        futures::stream::iter((0..count / 512).map(|_| Ok::<_, ()>(generate_batch(512))))
+    };
+    let training = train_split_codebook(sample, 120 << 20, stream_vectors, &InlineRunner);
+    futures::executor::block_on(training).unwrap()
+}
+
+#[test]
+fn wide_codebook_requires_version_4_and_serves_searches_across_a_restart() {
+    let codebook = train_wide_codebook(VectorParams {
+        dimension: DIMENSION,
+        distance: Distance::Dot,
+        sparse: None,
+    });
+    assert!(codebook.get_list_count() > 68_000, "{codebook:?}");
+    let content = codebook.to_bytes();
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 1, |options| {
+            options.cluster.max_cluster_version = ClusterVersion::V3;
+        });
+        let host = cluster.await.get_host(0);
+        let result = host.run_request(async move |node| {
+            let store = node.get_storage().unwrap().get_codebook_store();
+            store.save_codebook(content).await.map(drop)
+        });
+        let error = result.await.unwrap_err().to_string();
+        assert!(error.contains("requires cluster version 4"), "{error}");
+    });
+    run_simulation(1, async |simulation| {
+        let cluster = start_trained_cluster(&simulation).await;
+        let hash = publish_codebook(&cluster, |_| codebook).await;
+        sleep(Duration::from_secs(20)).await;
+        upsert_vectors(&cluster, 0..500, |id| {
+            generate_clustered_vector(id + 40_000, 1.0)
+        })
+        .await;
+        for _ in 0..2 {
+            let recall = measure_recall(&cluster).await;
+            assert!(recall >= 0.95, "recall is {recall}");
+            assert_eq!(get_codebook_hash(&cluster), hash);
+            for host in cluster.list_hosts() {
+                host.restart_process();
+            }
+            sleep(Duration::from_secs(20)).await;
+        }
     });
 }

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
 /// Bounds the queue that other background work can find ahead of it.
-const MAX_CONCURRENT_JOB_COUNT: usize = 16;
+pub const MAX_CONCURRENT_JOB_COUNT: usize = 16;
 
 /// Executes the CPU-bound jobs of `train_codebook`.
 pub trait JobRunner: Sync {

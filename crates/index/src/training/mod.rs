@@ -6,6 +6,7 @@ mod kmeans;
 mod policy;
 mod principal_axes;
 mod sample;
+mod splitting;
 
 use std::sync::Arc;
 
@@ -25,14 +26,18 @@ use crate::space::Space;
 use jobs::map_chunks;
 pub use jobs::{InlineRunner, JobRunner};
 use kmeans::{assign_points, group_by_cluster, run_kmeans};
-pub use policy::{DRIFT_SAMPLE_SIZE, Distortion, is_training_due};
+pub use policy::{DRIFT_SAMPLE_SIZE, Distortion, MIN_SPLIT_VECTOR_COUNT, is_training_due};
 pub use sample::TrainingSample;
+pub use splitting::train_split_codebook;
 
 /// The number of vectors that one job assigns or encodes.
 const JOB_VECTOR_COUNT: usize = 1024;
 
 /// `journal/decisions/vector-postings.md` has the gain of each iteration.
 const LLOYD_ITERATION_COUNT: usize = 2;
+
+/// Bounds the time and memory of a k-means job when the partitions are skewed.
+const MAX_PARTITION_LEN: usize = 16_384;
 
 /// One of this many lists is an outlier. See `journal/decisions/vector-rare-topics.md`.
 const LISTS_PER_OUTLIER: usize = 8;
@@ -155,12 +160,10 @@ pub async fn train_codebook(sample: TrainingSample, runner: &impl JobRunner) -> 
 /// Splits the points into about `sqrt(list_count)` partitions, and each of those in proportion to
 /// its size. That is far cheaper than flat k-means, and it balances the lists.
 async fn create_initial_centroids(set: &Arc<TrainingSet>, runner: &impl JobRunner) -> Vec<f32> {
-    /// Bounds the time and memory of a job when the partitions are skewed.
-    const MAX_PARTITION_LEN: usize = 16_384;
     const POINTS_PER_PARTITION_CENTROID: usize = 48;
     let dimension = set.space.get_padded_dimension();
     let point_count = set.training_indexes.len();
-    let list_count = policy::choose_list_count(set.sample.collection_vector_count, point_count);
+    let list_count = policy::limit_list_count(set.sample.list_count, point_count);
     let partition_count = list_count.isqrt();
 
     let job_set = set.clone();
@@ -233,22 +236,34 @@ async fn run_lloyd_iteration(
     .await
 }
 
-/// Assigns each of `centroids` to its nearest group, except that those with the lowest cosine to
-/// that group form `CentroidTable::OUTLIER_GROUP`.
+/// The lists with the lowest keys are the outliers.
+fn compute_cosine_key(centroid: &[f32], group_centroid: &[f32]) -> i32 {
+    let [length, group_length] =
+        [centroid, group_centroid].map(|vector| compute_dot(vector, vector).sqrt());
+    to_sort_key(compute_dot(centroid, group_centroid) / length / group_length)
+}
+
 fn build_table(centroids: &[f32], group_centroids: &[f32], space: &Space) -> CentroidTable {
     let dimension = space.get_padded_dimension();
-    let list_count = centroids.len() / dimension;
-    if list_count == 1 {
+    if centroids.len() == dimension {
         // Every vector needs two lists.
-        return CentroidTable::from_groups(&[centroids.repeat(2)], &space.origin);
+        return CentroidTable::from_groups([centroids.repeat(2)], &space.origin);
     }
+    CentroidTable::from_groups(
+        group_lists(centroids, group_centroids, dimension),
+        &space.origin,
+    )
+}
+
+/// Assigns each of `centroids` to its nearest group, except that those with the lowest cosine to
+/// that group form `CentroidTable::OUTLIER_GROUP`. Returns the concatenated centroids of each group.
+fn group_lists(centroids: &[f32], group_centroids: &[f32], dimension: usize) -> Vec<Vec<f32>> {
+    let list_count = centroids.len() / dimension;
     let assignments = assign_points(centroids, group_centroids, dimension);
     let mut members: Vec<_> = centroids.chunks_exact(dimension).zip(assignments).collect();
     members.sort_by_cached_key(|&(centroid, group)| {
         let group_centroid = &group_centroids[group * dimension..][..dimension];
-        let [length, group_length] =
-            [centroid, group_centroid].map(|vector| compute_dot(vector, vector).sqrt());
-        to_sort_key(compute_dot(centroid, group_centroid) / length / group_length)
+        compute_cosine_key(centroid, group_centroid)
     });
     let outliers = members
         .drain(..list_count.div_ceil(LISTS_PER_OUTLIER))
@@ -260,5 +275,5 @@ fn build_table(centroids: &[f32], group_centroids: &[f32], space: &Space) -> Cen
         groups[group].extend_from_slice(centroid);
     }
     groups.insert(CentroidTable::OUTLIER_GROUP as usize, outliers);
-    CentroidTable::from_groups(&groups, &space.origin)
+    groups
 }

@@ -20,15 +20,21 @@ const MIN_TRAINED_VECTOR_COUNT: u64 = 2000;
 const RETRAINING_GROWTH_FACTOR: u64 = 2;
 const RETRAINING_SHRINK_FACTOR: u64 = 8;
 
-/// List ids have 16 bits, and training may create a few hundred lists more than this.
+/// Fits `MAX_NARROW_LIST_COUNT`, although training may create a few hundred lists more.
 const MAX_LIST_COUNT: usize = 60_000;
 /// More lists require `SAMPLES_PER_LIST` each. With `MAX_SAMPLE_BYTES`, this bounds the codebook,
 /// which every node holds: 1536 unprojected dimensions take 57 MB.
 const MAX_UNDERSAMPLED_LIST_COUNT: usize = 32_768;
 const MAX_SAMPLE_BYTES: usize = 768 << 20;
-const SAMPLES_PER_LIST: usize = 32;
+pub const SAMPLES_PER_LIST: usize = 32;
 const MIN_SAMPLES_PER_LIST: usize = 12;
 const MIN_VECTORS_PER_LIST: u64 = 32;
+
+/// From this size, a collection needs `train_split_codebook`. A smaller one would gain less from more
+/// lists than it does from the global Lloyd iterations of `train_codebook`.
+pub const MIN_SPLIT_VECTOR_COUNT: u64 = 100_000_000;
+const MAX_VECTORS_PER_SPLIT_LIST: u64 = 2000;
+const MAX_SPLIT_LIST_COUNT: usize = 1 << 20;
 
 /// Whether a collection of `vector_count` vectors needs a first or a resized codebook.
 /// `trained_vector_count` is the count at which the current codebook was trained.
@@ -40,19 +46,28 @@ pub fn is_training_due(vector_count: u64, trained_vector_count: Option<u64>) -> 
         })
 }
 
-pub fn choose_list_count(vector_count: u64, sample_size: usize) -> usize {
-    let list_count = (12 * vector_count.isqrt()).min(vector_count / MIN_VECTORS_PER_LIST);
-    (list_count as usize)
+/// The list count for a collection of `vector_count` vectors, if memory were unlimited.
+pub fn choose_ideal_list_count(vector_count: u64) -> usize {
+    let list_count = (12 * vector_count.isqrt()).max(vector_count / MAX_VECTORS_PER_SPLIT_LIST);
+    list_count.min(vector_count / MIN_VECTORS_PER_LIST) as usize
+}
+
+pub fn choose_split_list_count(vector_count: u64) -> usize {
+    choose_ideal_list_count(vector_count).min(MAX_SPLIT_LIST_COUNT)
+}
+
+pub fn limit_list_count(list_count: usize, sample_size: usize) -> usize {
+    list_count
         .min(sample_size / MIN_SAMPLES_PER_LIST)
         .min(MAX_UNDERSAMPLED_LIST_COUNT.max(sample_size / SAMPLES_PER_LIST))
         .clamp(1, MAX_LIST_COUNT)
 }
 
-pub fn choose_sample_size(vector_count: u64, dimension: usize) -> usize {
+pub fn choose_sample_size(vector_count: u64, list_count: usize, dimension: usize) -> usize {
     let max_size = (MAX_SAMPLE_BYTES / dimension)
         .min(vector_count as usize)
         .max(1);
-    (SAMPLES_PER_LIST * choose_list_count(vector_count, max_size) + DRIFT_SAMPLE_SIZE).min(max_size)
+    (SAMPLES_PER_LIST * limit_list_count(list_count, max_size) + DRIFT_SAMPLE_SIZE).min(max_size)
 }
 
 /// The squared distance from vectors to their nearest centroids.

@@ -2,7 +2,7 @@
 
 use liveshard_model::{Distance, VectorParams};
 
-use super::policy::choose_sample_size;
+use super::policy::{choose_ideal_list_count, choose_sample_size};
 use crate::normalize_vector;
 use crate::space::{QuantizedVectors, subtract_vectors};
 
@@ -13,6 +13,8 @@ const CENTER_VECTOR_COUNT: usize = 255;
 pub struct TrainingSample {
     pub(super) params: VectorParams,
     pub(super) collection_vector_count: u64,
+    /// A codebook gets fewer lists if the sample is too small for these.
+    pub(super) list_count: usize,
     pub(super) seed: u64,
     /// Empty until the first vector is pushed.
     pub(super) center: Vec<f32>,
@@ -26,6 +28,7 @@ impl TrainingSample {
         Self {
             params,
             collection_vector_count: vector_count,
+            list_count: choose_ideal_list_count(vector_count),
             seed,
             center: Vec::new(),
             vectors: QuantizedVectors::from_vectors(&[], params.dimension),
@@ -34,7 +37,11 @@ impl TrainingSample {
 
     /// How many vectors to push. Fewer (at least one) give a smaller codebook.
     pub fn get_target_count(&self) -> usize {
-        choose_sample_size(self.collection_vector_count, self.params.dimension)
+        choose_sample_size(
+            self.collection_vector_count,
+            self.list_count,
+            self.params.dimension,
+        )
     }
 
     /// How many vectors were pushed.

@@ -14,6 +14,7 @@ mod scenario;
 mod search;
 mod sharded_index;
 mod sparse_queries;
+mod splitting;
 
 use dataset::{Dataset, Distribution, generate_vectors};
 use liveshard_index::{Codebook, EncodedVector, InlineRunner, train_codebook};

@@ -80,3 +80,23 @@ fn posting_segment_has_its_golden_bytes() {
     let loaded = PostingSegment::from_bytes(segment.as_bytes().clone()).unwrap();
     assert!(loaded.iterate_rows().eq([3, 70]));
 }
+
+/// Converts the golden vectors to the wide layout, in which the lowest byte of each entry's scale
+/// extends its list id.
+fn load_wide_vectors() -> [EncodedVector; 2] {
+    load_encoded_vectors().map(|vector| {
+        let mut content = postcard::to_stdvec(&vector).unwrap();
+        // The length prefix has one byte.
+        content[4] |= 0x80;
+        postcard::from_bytes(&content).unwrap()
+    })
+}
+
+#[test]
+fn wide_posting_segment_has_its_golden_bytes() {
+    let segment = PostingSegment::from_vectors([3, 70].into_iter().zip(&load_wide_vectors()));
+    assert_golden_bytes("wide_posting_segment", segment.as_bytes());
+    let loaded = PostingSegment::from_bytes(segment.as_bytes().clone()).unwrap();
+    assert!(loaded.iterate_rows().eq([3, 70]));
+    assert!(!loaded.is_compatible_with(&load_codebook()));
+}
