@@ -24,7 +24,7 @@ use liveshard_model::{Distance, SearchEffort, VectorParams};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use sharded_index::{ShardedIndex, find_candidates_on_nodes};
-use support::{TokioRunner, export_vectors, get_thread_time, map_in_parallel};
+use support::{TokioRunner, export_vectors, get_thread_time, map_in_parallel, split_range};
 
 const LIMIT: usize = 10;
 
@@ -101,13 +101,6 @@ impl Collection {
         };
         (0..queries.len()).map(merge_parts).collect()
     }
-}
-
-fn split_range(range: Range<usize>, part_len: usize) -> impl Iterator<Item = Range<usize>> {
-    let end = range.end;
-    range
-        .step_by(part_len)
-        .map(move |start| start..end.min(start + part_len))
 }
 
 #[tokio::main]

@@ -20,6 +20,14 @@ impl JobRunner for TokioRunner {
     }
 }
 
+#[allow(dead_code, reason = "not every example calls it")]
+pub fn split_range(range: Range<usize>, part_len: usize) -> impl Iterator<Item = Range<usize>> {
+    let end = range.end;
+    range
+        .step_by(part_len)
+        .map(move |start| start..end.min(start + part_len))
+}
+
 pub fn map_in_parallel<T: Send>(
     count: usize,
     map_range: impl Fn(Range<usize>) -> Vec<T> + Sync,

@@ -227,6 +227,12 @@ impl ClusterGenerator {
         }
     }
 
+    /// Makes the subspace that of the first coordinates, which generates vectors several times faster.
+    #[allow(dead_code, reason = "only `measure_slice` calls it")]
+    pub fn remove_rotation(self) -> Self {
+        Self { axes: None, ..self }
+    }
+
     pub fn generate_vector(&self, random: &mut ChaCha8Rng) -> Vec<f32> {
         let (center, scales) = &self.clusters[choose_skewed_index(self.clusters.len(), random)];
         let mut vector = generate_gaussian(self.dimension, random);

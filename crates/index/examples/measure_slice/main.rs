@@ -1,0 +1,170 @@
+//! Measures one node's part of a search in a large collection, and prints CSV. It trains the codebook
+//! of the whole collection, but indexes only that node's slice. Full vectors are generated on demand.
+//!
+//! `cargo run --release -p liveshard-index --example measure_slice -- --help`
+
+#![allow(
+    clippy::disallowed_methods,
+    reason = "a benchmark uses real threads and clocks"
+)]
+
+mod cache;
+mod collection;
+#[expect(dead_code, reason = "this example stores no vectors")]
+#[path = "../../tests/index/dataset.rs"]
+mod dataset;
+mod searches;
+#[expect(dead_code, reason = "this example exports no vectors")]
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cache::Cache;
+use clap::Parser;
+use collection::{Collection, PARAMS, merge_neighbors};
+use futures::StreamExt;
+use liveshard_index::{
+    Codebook, JobRunner, MIN_SPLIT_VECTOR_COUNT, PostingSegment, TrainingSample, train_codebook,
+    train_split_codebook,
+};
+use liveshard_rows::Row;
+use searches::Slice;
+use support::{TokioRunner, map_in_parallel, split_range};
+
+/// The default of `StorageOptions::max_segment_rows`.
+const SEGMENT_ROW_COUNT: usize = 1 << 21;
+const QUERY_COUNT: usize = 1000;
+
+#[derive(Parser)]
+struct Options {
+    /// The size of the whole collection.
+    #[arg(long, default_value_t = 2_000_000_000)]
+    point_count: usize,
+    #[arg(long, default_value_t = 80)]
+    shard_count: usize,
+    /// The shards of the slice. They take 300 bytes of memory per point.
+    #[arg(long, default_value_t = 2)]
+    local_shard_count: usize,
+    /// Trains the codebook of cluster version 3, which has at most 65,535 lists.
+    #[arg(long)]
+    unsplit: bool,
+    /// In percent of the default effort.
+    #[arg(long, default_value = "100", value_delimiter = ',')]
+    efforts: Vec<u32>,
+    /// Timed passes over the queries. Each prints one row.
+    #[arg(long, default_value_t = 3)]
+    repetitions: usize,
+    /// Stores the codebook, the postings and the exact results, for runs with the same `--point-count`.
+    #[arg(long)]
+    cache_directory: Option<PathBuf>,
+}
+
+/// Vectors are independent of each other, so any range of ids is a uniform sample.
+async fn train_on_ids(
+    collection: &Arc<Collection>,
+    options: &Options,
+    first_id: usize,
+) -> Codebook {
+    let point_count = options.point_count as u64;
+    let is_split = point_count >= MIN_SPLIT_VECTOR_COUNT && !options.unsplit;
+    let mut sample = TrainingSample::new(PARAMS, point_count, 1);
+    if is_split {
+        sample = sample.for_splitting();
+    }
+    let next_id = std::cell::Cell::new(first_id);
+    let stream_vectors = |count| {
+        let start = next_id.replace(next_id.get() + count);
+        let jobs = split_range(start..start + count, 2048).map(|ids| {
+            let collection = collection.clone();
+            TokioRunner.run_job(move || Ok::<_, Infallible>(collection.generate_vectors(ids)))
+        });
+        futures::stream::iter(jobs).buffered(4)
+    };
+    let mut batches = stream_vectors(sample.get_target_count());
+    while let Some(Ok(batch)) = batches.next().await {
+        sample.push_vectors(&batch);
+    }
+    if !is_split {
+        return train_codebook(sample, &TokioRunner).await;
+    }
+    let Ok(codebook) = train_split_codebook(sample, usize::MAX, stream_vectors, &TokioRunner).await;
+    codebook
+}
+
+fn build_segment(
+    collection: &Collection,
+    codebook: &Codebook,
+    ids: Range<usize>,
+    first_row: usize,
+) -> PostingSegment {
+    let vectors = map_in_parallel(ids.len(), |offsets| {
+        offsets
+            .map(|offset| codebook.encode_vector(&collection.generate_vector(ids.start + offset)))
+            .collect()
+    });
+    PostingSegment::from_vectors((first_row as Row..).zip(&vectors))
+}
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let options = Options::parse();
+    let collection = Arc::new(Collection::new(options.point_count));
+    let cache = Cache {
+        directory: options.cache_directory.clone(),
+    };
+    let query_ids = options.point_count..options.point_count + QUERY_COUNT;
+    let queries = collection.generate_vectors(query_ids.clone());
+    let method = if options.unsplit { "unsplit" } else { "split" };
+    let train = async || {
+        train_on_ids(&collection, &options, query_ids.end)
+            .await
+            .to_bytes()
+    };
+    let codebook = Codebook::from_bytes(
+        &cache
+            .load_content(&format!("{method}-codebook"), train)
+            .await?,
+    )?;
+    eprintln!("{codebook:?}");
+
+    // Shard `index` holds the ids from `index * shard_row_count`.
+    let shard_row_count = options.point_count / options.shard_count;
+    let (mut shards, mut neighbors) = (Vec::new(), Vec::new());
+    for first_id in (0..options.local_shard_count).map(|index| index * shard_row_count) {
+        let mut segments = Vec::new();
+        for ids in split_range(first_id..first_id + shard_row_count, SEGMENT_ROW_COUNT) {
+            let build = async || {
+                let segment =
+                    build_segment(&collection, &codebook, ids.clone(), ids.start - first_id);
+                segment.as_bytes().clone()
+            };
+            let name = format!("{method}-postings-{first_id}-{ids:?}");
+            segments.push(PostingSegment::from_bytes(
+                cache.load_content(&name, build).await?,
+            )?);
+            let search = async || {
+                let neighbors = collection.find_neighbors(&queries, ids.clone());
+                postcard::to_stdvec(&neighbors)
+                    .expect("numbers are serializable")
+                    .into()
+            };
+            let content = cache
+                .load_content(&format!("neighbors-{ids:?}"), search)
+                .await?;
+            neighbors.push(postcard::from_bytes(&content)?);
+        }
+        shards.push(segments);
+    }
+    let slice = Slice::new(codebook, shards, shard_row_count, options.shard_count);
+    let queries = Vec::from_iter(
+        queries
+            .chunks(PARAMS.dimension)
+            .zip(merge_neighbors(neighbors)),
+    );
+    slice.print_measurements(&queries, &options.efforts, options.repetitions);
+    Ok(())
+}
