@@ -13,7 +13,6 @@ mod tasks;
 mod training;
 
 pub use encoding::encode_points;
-pub use liveshard_index::MIN_SPLIT_VECTOR_COUNT;
 pub use manager::CodebookManager;
 pub use recall::collect_estimated_recalls;
 pub use tasks::start_codebook_tasks;

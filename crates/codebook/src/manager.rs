@@ -23,8 +23,8 @@ pub struct CodebookManager {
     pub(crate) reconciler: Reconciler,
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) executor: Arc<QueryExecutor>,
-    /// Smaller collections, and all below cluster version 4, are trained in one level.
-    pub(crate) min_split_vector_count: u64,
+    /// See `NodeOptions::min_split_vector_count`.
+    pub(crate) min_split_vector_count: Option<u64>,
     /// Has an entry only while this node is the collection's trainer.
     pub(crate) measured_recalls: Mutex<BTreeMap<CollectionId, Measurements>>,
 }
@@ -39,7 +39,7 @@ impl CodebookManager {
         reconciler: Reconciler,
         reader: Arc<ShardReader>,
         executor: Arc<QueryExecutor>,
-        min_split_vector_count: u64,
+        min_split_vector_count: Option<u64>,
     ) -> Arc<Self> {
         Arc::new(Self {
             measured_recalls: Mutex::default(),

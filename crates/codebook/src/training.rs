@@ -269,7 +269,7 @@ async fn replace_codebook(
         manager.runtime.generate_random_u64(),
     );
     // Release 0.3.0 cannot read a codebook of more than 65,535 lists, or its codes.
-    let is_split = vector_count >= manager.min_split_vector_count
+    let is_split = (manager.min_split_vector_count).is_some_and(|count| vector_count >= count)
         && manager.runtime.get_cluster_version() >= ClusterVersion::V4;
     if is_split {
         sample = sample.for_splitting();

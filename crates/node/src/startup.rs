@@ -43,8 +43,11 @@ pub struct NodeOptions {
     pub replication: ReplicationOptions,
     pub storage: StorageOptions,
     pub wal: WalOptions,
-    /// The collection size from which a codebook is trained in two levels. Only tests change it.
-    pub min_split_vector_count: u64,
+    /// The collection size from which a codebook is trained in two levels, with up to a million lists.
+    /// At 2 billion points, that takes a third off the median time of an unfiltered search. It is off
+    /// because the mean time rises and the recall falls. Set it to 100 million once the stopping rule
+    /// of a search suits such codebooks. See `journal/not-shipped/million-lists.md`.
+    pub min_split_vector_count: Option<u64>,
     /// The period in which each file is verified once. Zero disables the scrub.
     pub scrub_interval: Duration,
     /// Whether a node with a corrupt WAL rejoins even if a group has no majority without it.
@@ -69,7 +72,7 @@ impl NodeOptions {
             cluster,
             storage: StorageOptions::default(),
             wal: WalOptions::default(),
-            min_split_vector_count: liveshard_codebook::MIN_SPLIT_VECTOR_COUNT,
+            min_split_vector_count: None,
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             rejoins_if_wal_is_corrupt: false,
             salvages_corrupt_wal: false,

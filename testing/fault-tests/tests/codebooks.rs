@@ -6,9 +6,7 @@ use std::{
 };
 
 use liveshard_fault_tests::{TestCluster, create_collection_request};
-use liveshard_index::{
-    Codebook, InlineRunner, MIN_SPLIT_VECTOR_COUNT, TrainingSample, train_split_codebook,
-};
+use liveshard_index::{Codebook, InlineRunner, TrainingSample, train_split_codebook};
 use liveshard_model::{
     ClusterVersion, ContentHash, CreateCollection, Distance, Payload, Point, PointId, QueryRequest,
     QueryTarget, SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams,
@@ -412,7 +410,7 @@ fn large_collection_is_trained_in_two_levels_only_at_cluster_version_4() {
         run_simulation(1, async |simulation| {
             let cluster = TestCluster::start_with_options(&simulation, 3, move |options| {
                 options.cluster.max_cluster_version = version;
-                options.min_split_vector_count = 0;
+                options.min_split_vector_count = Some(0);
             });
             let cluster = create_collection(cluster.await, Distance::Cosine).await;
             let reads = Vec::from_iter((cluster.list_hosts().iter()).map(|host| {
@@ -437,7 +435,7 @@ fn train_wide_codebook(params: VectorParams) -> Codebook {
         let vectors = (start..next_id.get()).map(|id| generate_clustered_vector(id, 1.0).to_vec());
         Vec::from_iter(vectors).concat()
     };
-    let mut sample = TrainingSample::new(params, MIN_SPLIT_VECTOR_COUNT, 1).for_splitting();
+    let mut sample = TrainingSample::new(params, 100_000_000, 1).for_splitting();
     sample.push_vectors(&generate_batch(sample.get_target_count()));
     let stream_vectors = |count: usize| {
         futures::stream::iter((0..count / 512).map(|_| Ok::<_, ()>(generate_batch(512))))
@@ -468,9 +466,11 @@ fn wide_codebook_requires_version_4_and_serves_searches_across_a_restart() {
         assert!(error.contains("requires cluster version 4"), "{error}");
     });
     run_simulation(1, async |simulation| {
-        let cluster = start_trained_cluster(&simulation).await;
+        let cluster = start_cluster(&simulation, Distance::Dot).await;
+        let delay = Duration::from_secs(20);
+        replace_vectors(&cluster, delay, |id| generate_clustered_vector(id, 1.0)).await;
         let hash = publish_codebook(&cluster, |_| codebook).await;
-        sleep(Duration::from_secs(20)).await;
+        sleep(delay).await;
         upsert_vectors(&cluster, 0..500, |id| {
             generate_clustered_vector(id + 40_000, 1.0)
         })
@@ -482,7 +482,7 @@ fn wide_codebook_requires_version_4_and_serves_searches_across_a_restart() {
             for host in cluster.list_hosts() {
                 host.restart_process();
             }
-            sleep(Duration::from_secs(20)).await;
+            sleep(delay).await;
         }
     });
 }

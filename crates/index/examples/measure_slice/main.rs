@@ -28,8 +28,7 @@ use clap::Parser;
 use collection::{Collection, PARAMS, merge_neighbors};
 use futures::StreamExt;
 use liveshard_index::{
-    Codebook, JobRunner, MIN_SPLIT_VECTOR_COUNT, PostingSegment, TrainingSample, train_codebook,
-    train_split_codebook,
+    Codebook, JobRunner, PostingSegment, TrainingSample, train_codebook, train_split_codebook,
 };
 use liveshard_rows::Row;
 use searches::Slice;
@@ -40,7 +39,7 @@ const SEGMENT_ROW_COUNT: usize = 1 << 21;
 const QUERY_COUNT: usize = 1000;
 
 #[derive(Parser)]
-struct Options {
+pub struct Options {
     /// The size of the whole collection.
     #[arg(long, default_value_t = 2_000_000_000)]
     point_count: usize,
@@ -49,9 +48,12 @@ struct Options {
     /// The shards of the slice. They take 300 bytes of memory per point.
     #[arg(long, default_value_t = 2)]
     local_shard_count: usize,
-    /// Trains the codebook of cluster version 3, which has at most 65,535 lists.
+    /// Trains up to a million lists in two levels, instead of at most 65,535.
     #[arg(long)]
-    unsplit: bool,
+    split: bool,
+    /// Omits the filters that match a larger fraction of the points.
+    #[arg(long, default_value_t = 1.0)]
+    max_selectivity: f32,
     /// In percent of the default effort.
     #[arg(long, default_value = "100", value_delimiter = ',')]
     efforts: Vec<u32>,
@@ -70,9 +72,8 @@ async fn train_on_ids(
     first_id: usize,
 ) -> Codebook {
     let point_count = options.point_count as u64;
-    let is_split = point_count >= MIN_SPLIT_VECTOR_COUNT && !options.unsplit;
     let mut sample = TrainingSample::new(PARAMS, point_count, 1);
-    if is_split {
+    if options.split {
         sample = sample.for_splitting();
     }
     let next_id = std::cell::Cell::new(first_id);
@@ -88,7 +89,7 @@ async fn train_on_ids(
     while let Some(Ok(batch)) = batches.next().await {
         sample.push_vectors(&batch);
     }
-    if !is_split {
+    if !options.split {
         return train_codebook(sample, &TokioRunner).await;
     }
     let Ok(codebook) = train_split_codebook(sample, usize::MAX, stream_vectors, &TokioRunner).await;
@@ -118,7 +119,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let query_ids = options.point_count..options.point_count + QUERY_COUNT;
     let queries = collection.generate_vectors(query_ids.clone());
-    let method = if options.unsplit { "unsplit" } else { "split" };
+    let method = if options.split { "split" } else { "unsplit" };
     let train = async || {
         train_on_ids(&collection, &options, query_ids.end)
             .await
@@ -165,6 +166,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             .chunks(PARAMS.dimension)
             .zip(merge_neighbors(neighbors)),
     );
-    slice.print_measurements(&queries, &options.efforts, options.repetitions);
+    slice.print_measurements(&queries, &options);
     Ok(())
 }

@@ -9,6 +9,7 @@ use liveshard_index::{
 use liveshard_model::SearchEffort;
 use liveshard_rows::{Bitset, Row, RowSet, prefetch_address};
 
+use crate::Options;
 use crate::collection::{FILTER_BOUNDS, Neighbors, generate_filter_value};
 use crate::support::{get_thread_time, map_in_parallel};
 
@@ -53,25 +54,21 @@ impl Slice {
         }
     }
 
-    pub fn print_measurements(
-        &self,
-        queries: &[(&[f32], Neighbors)],
-        efforts: &[u32],
-        repetitions: usize,
-    ) {
+    pub fn print_measurements(&self, queries: &[(&[f32], Neighbors)], options: &Options) {
         println!(
             "selectivity,method,effort,recall_at_1,candidates,mean_us,p50_us,p99_us,planning_us"
         );
         for (filter_index, bound) in FILTER_BOUNDS.into_iter().enumerate() {
             let selectivity = f32::from(bound) / f32::from(FILTER_BOUNDS[0]);
             let methods: &[_] = match selectivity {
+                _ if selectivity > options.max_selectivity => &[],
                 1.0 => &[FilterMethod::Lazy],
                 0.05.. => &[FilterMethod::Lazy, FilterMethod::Bitset],
                 _ => &[FilterMethod::Bitset],
             };
             for &method in methods {
-                for &effort in efforts {
-                    for _ in 0..repetitions {
+                for &effort in &options.efforts {
+                    for _ in 0..options.repetitions {
                         let figures = self.measure_searches(queries, filter_index, method, effort);
                         println!("{selectivity},{method:?},{effort},{figures}");
                     }

@@ -26,7 +26,7 @@ use crate::space::Space;
 use jobs::map_chunks;
 pub use jobs::{InlineRunner, JobRunner};
 use kmeans::{assign_points, group_by_cluster, run_kmeans};
-pub use policy::{DRIFT_SAMPLE_SIZE, Distortion, MIN_SPLIT_VECTOR_COUNT, is_training_due};
+pub use policy::{DRIFT_SAMPLE_SIZE, Distortion, is_training_due};
 pub use sample::TrainingSample;
 pub use splitting::train_split_codebook;
 

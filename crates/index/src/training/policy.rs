@@ -30,9 +30,6 @@ pub const SAMPLES_PER_LIST: usize = 32;
 const MIN_SAMPLES_PER_LIST: usize = 12;
 const MIN_VECTORS_PER_LIST: u64 = 32;
 
-/// From this size, a collection needs `train_split_codebook`. A smaller one would gain less from more
-/// lists than it does from the global Lloyd iterations of `train_codebook`.
-pub const MIN_SPLIT_VECTOR_COUNT: u64 = 100_000_000;
 const MAX_VECTORS_PER_SPLIT_LIST: u64 = 2000;
 const MAX_SPLIT_LIST_COUNT: usize = 1 << 20;
 
