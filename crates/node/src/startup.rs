@@ -44,8 +44,8 @@ pub struct NodeOptions {
     pub storage: StorageOptions,
     pub wal: WalOptions,
     /// The collection size from which a codebook is trained in two levels, with up to a million lists.
-    /// At 2 billion points, that takes a third off the median time of an unfiltered search. It is off
-    /// because the mean time rises and the recall falls. Set it to 100 million once the stopping rule
+    /// At 2 billion points, that takes two thirds off the median time of an unfiltered search. It is
+    /// off because mean times rise, up to sixfold with a filter. Set it to 100 million once the stopping rule
     /// of a search suits such codebooks. See `journal/not-shipped/million-lists.md`.
     pub min_split_vector_count: Option<u64>,
     /// The period in which each file is verified once. Zero disables the scrub.
