@@ -458,6 +458,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [Training, distributing and replacing codebooks](not-shipped/codebook-lifecycle.md)
 - [The cost of a filter in one part of a search](not-shipped/filter-cost.md)
+- [A million lists](not-shipped/million-lists.md)
 - [Refusing requests under overload](not-shipped/overload.md)
 - [Batching the parts of reads](not-shipped/part-batching.md)
 - [Independent check of the promises](not-shipped/promise-check.md)
