@@ -8,6 +8,7 @@ use qdrant_client::qdrant::{
 
 use super::{
     queries,
+    responses::{BatchResponse, GroupsResponse, PointsResponse},
     values::{decode_vector, encode_sparse_vector},
 };
 use crate::errors::require_field;
@@ -39,30 +40,29 @@ macro_rules! convert_recommend_input {
     };
 }
 
-/// Defines handlers that convert the request, run a query handler, and return its `result`.
+/// Defines handlers that convert the request and run a query handler.
 macro_rules! define_handlers {
     ($($name:ident($request:ident) -> $response:ident = $handler:ident($convert:ident);)*) => {$(
         pub async fn $name(
             service: &dyn Service,
             request: proto::$request,
-        ) -> Result<proto::$response> {
-            let result = queries::$handler(service, $convert(request)?).await?.result;
-            Ok(proto::$response { result, ..Default::default() })
+        ) -> Result<$response> {
+            queries::$handler(service, $convert(request)?).await
         }
     )*};
 }
 
 define_handlers! {
-    search_points(SearchPoints) -> SearchResponse = query_points(convert_search);
-    search_batch(SearchBatchPoints) -> SearchBatchResponse = query_batch(convert_search_batch);
-    search_groups(SearchPointGroups) -> SearchGroupsResponse = query_groups(convert_search_groups);
-    recommend_points(RecommendPoints) -> RecommendResponse = query_points(convert_recommendation);
-    recommend_batch(RecommendBatchPoints) -> RecommendBatchResponse
+    search_points(SearchPoints) -> PointsResponse = query_points(convert_search);
+    search_batch(SearchBatchPoints) -> BatchResponse = query_batch(convert_search_batch);
+    search_groups(SearchPointGroups) -> GroupsResponse = query_groups(convert_search_groups);
+    recommend_points(RecommendPoints) -> PointsResponse = query_points(convert_recommendation);
+    recommend_batch(RecommendBatchPoints) -> BatchResponse
         = query_batch(convert_recommendation_batch);
-    recommend_groups(RecommendPointGroups) -> RecommendGroupsResponse
+    recommend_groups(RecommendPointGroups) -> GroupsResponse
         = query_groups(convert_recommendation_groups);
-    discover_points(DiscoverPoints) -> DiscoverResponse = query_points(convert_discovery);
-    discover_batch(DiscoverBatchPoints) -> DiscoverBatchResponse
+    discover_points(DiscoverPoints) -> PointsResponse = query_points(convert_discovery);
+    discover_batch(DiscoverBatchPoints) -> BatchResponse
         = query_batch(convert_discovery_batch);
 }
 

@@ -11,6 +11,9 @@ use super::{
     filters::decode_optional_filter,
     query_targets::decode_target,
     reads::decode_projection,
+    responses::{
+        BatchResponse, BatchResult, GroupsResponse, GroupsResult, PointGroup, PointsResponse,
+    },
     values::{encode_records, encode_scored_records},
 };
 use crate::{
@@ -22,10 +25,10 @@ use crate::{
 pub async fn query_points(
     service: &dyn Service,
     mut request: proto::QueryPoints,
-) -> Result<proto::QueryResponse> {
+) -> Result<PointsResponse> {
     let name = std::mem::take(&mut request.collection_name);
     let records = run_single_query(service, &name, decode_query(request)?).await?;
-    Ok(proto::QueryResponse {
+    Ok(PointsResponse {
         result: encode_scored_records(records).await?,
         ..Default::default()
     })
@@ -34,7 +37,7 @@ pub async fn query_points(
 pub async fn query_groups(
     service: &dyn Service,
     request: proto::QueryPointGroups,
-) -> Result<proto::QueryGroupsResponse> {
+) -> Result<GroupsResponse> {
     let query = decode_query(proto::QueryPoints {
         prefetch: request.prefetch,
         query: request.query,
@@ -57,14 +60,14 @@ pub async fn query_groups(
     let groups = run_grouped_query(service, name, query, key, group_size, lookup).await?;
     let mut messages = Vec::with_capacity(groups.len());
     for (group, record) in groups {
-        messages.push(proto::PointGroup {
+        messages.push(PointGroup {
             id: Some(encode_group_id(group.value)),
             hits: encode_scored_records(group.hits).await?,
             lookup: encode_records(Vec::from_iter(record)).await?.pop(),
         });
     }
-    Ok(proto::QueryGroupsResponse {
-        result: Some(proto::GroupsResult { groups: messages }),
+    Ok(GroupsResponse {
+        result: Some(GroupsResult { groups: messages }),
         ..Default::default()
     })
 }
@@ -82,7 +85,7 @@ fn encode_group_id(value: MatchValue) -> proto::GroupId {
 pub async fn query_batch(
     service: &dyn Service,
     request: proto::QueryBatchPoints,
-) -> Result<proto::QueryBatchResponse> {
+) -> Result<BatchResponse> {
     let is_partial = request
         .on_error
         .is_some_and(|mode| mode != proto::BatchErrorMode::FailBatch as i32);
@@ -96,12 +99,11 @@ pub async fn query_batch(
     .await?;
     let mut messages = Vec::with_capacity(results.len());
     for records in results {
-        messages.push(proto::BatchResult {
+        messages.push(BatchResult {
             result: encode_scored_records(records).await?,
-            error: None,
         });
     }
-    Ok(proto::QueryBatchResponse {
+    Ok(BatchResponse {
         result: messages,
         ..Default::default()
     })

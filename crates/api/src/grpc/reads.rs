@@ -11,6 +11,7 @@ use qdrant_client::qdrant::{
 use super::{
     filters::decode_optional_filter,
     query_targets::decode_order_by,
+    responses::{PointsResponse, ScrollResponse},
     values::{decode_id, decode_ids, encode_id, encode_records},
 };
 use crate::{
@@ -22,7 +23,7 @@ use crate::{
 pub async fn retrieve_points(
     service: &dyn Service,
     request: proto::GetPoints,
-) -> Result<proto::GetResponse> {
+) -> Result<PointsResponse> {
     reject_feature(request.shard_key_selector.is_some(), SHARD_KEYS)?;
     let projection = decode_projection(
         request.with_payload,
@@ -36,7 +37,7 @@ pub async fn retrieve_points(
             projection,
         )
         .await?;
-    Ok(proto::GetResponse {
+    Ok(PointsResponse {
         result: encode_records(records).await?,
         ..Default::default()
     })
@@ -45,7 +46,7 @@ pub async fn retrieve_points(
 pub async fn scroll_points(
     service: &dyn Service,
     request: proto::ScrollPoints,
-) -> Result<proto::ScrollResponse> {
+) -> Result<ScrollResponse> {
     reject_feature(request.shard_key_selector.is_some(), SHARD_KEYS)?;
     let scroll = ScrollRequest {
         filter: decode_optional_filter(request.filter)?,
@@ -59,7 +60,7 @@ pub async fn scroll_points(
     };
     let order_by = request.order_by.map(decode_order_by).transpose()?;
     let page = run_scroll(service, &request.collection_name, scroll, order_by).await?;
-    Ok(proto::ScrollResponse {
+    Ok(ScrollResponse {
         result: encode_records(page.records).await?,
         next_page_offset: page.next_start_id.map(encode_id),
         ..Default::default()

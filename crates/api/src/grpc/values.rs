@@ -8,16 +8,21 @@ use liveshard_model::{
     ScoredRecord, SparseVector, Vector, estimate_json_tree_bytes,
 };
 use liveshard_runtime::request_scope::reserve_memory;
+use prost::Message;
 use qdrant_client::qdrant::{
     self as proto, order_value, point_id::PointIdOptions, value::Kind, vector, vector_output,
     vectors, vectors_output,
 };
 use serde_json::{Number, Value};
 
+use super::payload_encoding::append_payload;
 use crate::{
     errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error, reject_feature, require_field},
     requests::{encode_payload, get_bare_vector, parse_uuid},
 };
+
+/// The field number of `payload` in `RetrievedPoint` and in `ScoredPoint`.
+const PAYLOAD_TAG: u32 = 2;
 
 pub fn decode_enum<T: TryFrom<i32>>(number: i32, field_name: &str) -> Result<T> {
     T::try_from(number).map_err(|_| {
@@ -174,29 +179,44 @@ fn estimate_message_bytes(record: &Record) -> usize {
     size_of::<proto::ScoredPoint>() + payload_sizes.chain(vector_sizes).sum::<usize>()
 }
 
-/// Also reserves the memory of their part of the response.
-pub async fn encode_records(records: Vec<Record>) -> Result<Vec<proto::RetrievedPoint>> {
+/// Returns `RetrievedPoint` messages. Also reserves the memory of their part of the response.
+pub async fn encode_records(records: Vec<Record>) -> Result<Vec<Vec<u8>>> {
     reserve_memory(records.iter().map(estimate_message_bytes).sum()).await?;
+    let encode_record = |record: Record| {
+        let point = proto::RetrievedPoint {
+            id: Some(encode_id(record.id)),
+            vectors: record.vectors.map(encode_vectors),
+            order_value: record.order_value.map(encode_order_value),
+            ..Default::default()
+        };
+        encode_with_payload(&point, record.payload)
+    };
     Ok(records.into_iter().map(encode_record).collect())
 }
 
-fn encode_record(record: Record) -> proto::RetrievedPoint {
-    let payload = record.payload.map(|payload| payload.parse_object());
-    proto::RetrievedPoint {
-        id: Some(encode_id(record.id)),
-        payload: payload.unwrap_or_default(),
-        vectors: record.vectors.map(encode_vectors),
-        order_value: record.order_value.map(|value| proto::OrderValue {
-            variant: Some(match value {
-                OrderValue::Integer(integer) => order_value::Variant::Int(integer),
-                OrderValue::Float(float) => order_value::Variant::Float(float),
-            }),
+fn encode_order_value(value: OrderValue) -> proto::OrderValue {
+    proto::OrderValue {
+        variant: Some(match value {
+            OrderValue::Integer(integer) => order_value::Variant::Int(integer),
+            OrderValue::Float(float) => order_value::Variant::Float(float),
         }),
-        ..Default::default()
     }
 }
 
-pub async fn encode_scored_records(records: Vec<ScoredRecord>) -> Result<Vec<proto::ScoredPoint>> {
+fn encode_with_payload(point: &impl Message, payload: Option<Payload>) -> Vec<u8> {
+    let text_bytes = (payload.as_ref()).map_or(0, |payload| payload.as_bytes().len());
+    // Short keys and numbers are longer in protobuf than in JSON.
+    let spare_bytes = text_bytes.min(256);
+    let mut message = Vec::with_capacity(point.encoded_len() + text_bytes + spare_bytes);
+    point.encode(&mut message).expect("a Vec grows as needed");
+    if let Some(payload) = payload {
+        append_payload(&mut message, PAYLOAD_TAG, &payload);
+    }
+    message
+}
+
+/// Like `encode_records`, but returns `ScoredPoint` messages.
+pub async fn encode_scored_records(records: Vec<ScoredRecord>) -> Result<Vec<Vec<u8>>> {
     reserve_memory(
         records
             .iter()
@@ -205,17 +225,15 @@ pub async fn encode_scored_records(records: Vec<ScoredRecord>) -> Result<Vec<pro
     )
     .await?;
     let encode_scored_record = |ScoredRecord { score, record }| {
-        let version = record.version;
-        let point = encode_record(record);
-        proto::ScoredPoint {
-            id: point.id,
-            payload: point.payload,
-            vectors: point.vectors,
-            order_value: point.order_value,
+        let point = proto::ScoredPoint {
+            id: Some(encode_id(record.id)),
+            vectors: record.vectors.map(encode_vectors),
+            order_value: record.order_value.map(encode_order_value),
             score,
-            version,
+            version: record.version,
             ..Default::default()
-        }
+        };
+        encode_with_payload(&point, record.payload)
     };
     Ok(records.into_iter().map(encode_scored_record).collect())
 }
