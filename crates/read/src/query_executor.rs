@@ -5,8 +5,12 @@ use std::sync::Arc;
 use liveshard_storage::StorageContext;
 
 use crate::{
-    plan_lengths::PlanLengths, repeated_search::RepeatedSearch, search::Search,
-    search_phases::SearchPhase, shard_reader::ShardReader,
+    delegation::{SearchDelegator, register_delegate_handler},
+    plan_lengths::PlanLengths,
+    repeated_search::RepeatedSearch,
+    search::Search,
+    search_phases::SearchPhase,
+    shard_reader::ShardReader,
 };
 
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
@@ -14,6 +18,7 @@ pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) storage: Arc<StorageContext>,
     pub(crate) plan_lengths: PlanLengths,
+    pub(crate) delegator: SearchDelegator,
 }
 
 impl QueryExecutor {
@@ -22,10 +27,13 @@ impl QueryExecutor {
         reader.register_operation::<SearchPhase>();
         reader.register_operation::<Search>();
         reader.register_operation::<RepeatedSearch>();
-        Arc::new(Self {
+        let executor = Arc::new(Self {
             reader,
             storage,
             plan_lengths: PlanLengths::default(),
-        })
+            delegator: SearchDelegator::new(),
+        });
+        register_delegate_handler(&executor);
+        executor
     }
 }
