@@ -24,5 +24,59 @@ its ratio decays with a half-life of 2 s. Long reads still draw their replicas b
 The coalescer also bounded the parts in flight, without which overload makes heartbeats fail. That bound is now 16 MiB of requests.
 A read returns its share after 250 ms, so that a collection in a failover does not block the others.
 
-Release 0.3.0 needs no handler for its delegated searches: after any error it coordinates the search itself. Its coalesced searches
+Release 0.3.0 needs no handler for its form of delegated searches: after any error it coordinates the search itself. Its coalesced searches
 are still served.
+
+## Measurements
+
+32 EPYC vCPUs, release builds, encrypted peers, three alternating runs in run order. Figures are searches per server CPU-second,
+then the ranges of p50 and p99 in ms. Recall@10 was 0.98 or more and no answer was wrong. No request failed unless stated.
+
+- `wide`: 36 processes, 19 shards, 500,000 1536-d points, the four filters and writes, 730 to 1,170 searches/s.
+- `tiny`: 24 processes, 8 shards, 800 384-d points, unfiltered. It has no codebook, so it shows the cost of messages.
+
+### Frames alone lost
+
+`5c8f7df` against `c2e1bd4`, which adds frames and kept covers, and deletes coalescing and delegation:
+
+| Load | Coalescing and delegation | Frames |
+| --- | --- | --- |
+| `wide` | 64, 66, 72; 14 to 18; 29 to 35 | 45, 46, 46; 9 to 12; 28 to 84 |
+| `tiny`, 1,000/s | 242, 260, 298; 2.0 to 2.5; 3.3 to 4.2 | 247, 327, 267; 1.7 to 2.4; 3.1 to 4.2 |
+| `tiny`, 8,000/s | 625, 665, 656; 7.4 to 8.5; 13 to 24 | 388, 356, 387; 5.4 to 8.9; 10 to 17 |
+| `tiny`, 16,000/s | 778, 738, 744; 12 to 26; 23 to 56 | 725, 684, 740; 13 to 28; 24 to 91 |
+| `tiny`, 24,000/s | 1,011, 964, 981; 1,430 refusals in one run | 885, 912, 883; 192 and 1,075 refusals in two runs |
+
+Wrong guess: that deleting delegation would cost `wide` 10%. It cost 30%. A coordinator gets 22 searches/s there, so no flush interval
+fills a frame. The plan to delete delegation lost at this rate. The effect of kept covers was not measured separately.
+
+### With delegation again
+
+A node now forwards a whole page to the delegate, which runs it like a client's, so no batch depends on one search. The candidates
+also have search phases, the code budget and [direct gRPC encoding](grpc-responses.md). They were one binary with temporary switches.
+
+| Variant | `wide` | `tiny`, 8,000/s |
+| --- | --- | --- |
+| `5c8f7df` | 75, 67, 71; 15 to 17; 29 to 34 | See above |
+| Frames | 57, 61, 65; 7.6 to 8.5; 16 to 24 | |
+| Frames, flushed every 12 ms or more | | 704, 661, 704; 8.1 to 8.8; 14 to 15 |
+| Frames and delegation (chosen) | 73, 73, 86; 27 to 34; 57 to 78 | 963, 921, 998; 6.6 to 8.4; 12 to 16 |
+
+Delegation saves CPU time, but **doubles the latency of `wide` against `5c8f7df`**, to a p99 above 50 ms. The probable cause is that both
+phases wait for a flush, whose interval settles at six times the service time. A `FLUSH_INTERVAL_FACTOR` of 1 makes that two times,
+and was not measured. The goal of four times the searches per CPU-second is missed by far: a part still costs about 1 ms with its share
+of the writes and of the idle cost, against 10 to 13 µs for the prototype's messages. No load had 40 nodes per search.
+
+Covers of fewer than eight nodes use neither mechanism. `5c8f7df` against the same candidate, with p99 ranges:
+
+| Load | `5c8f7df` | Candidate |
+| --- | --- | --- |
+| One node, unfiltered | 1,710, 1,604, 1,428; 3.8 to 6.4 | 1,597, 1,627, 1,699; 5.0 to 5.7 |
+| One node, filtered with writes | 1,202, 1,122, 1,253; 4.2 to 9.2 | 1,172, 1,152, 1,213; 4.1 to 4.8 |
+| Three nodes, unfiltered | 1,182, 1,222, 1,129; 10 to 12 | 1,398, 1,244, 1,240; 6.2 to 6.5 |
+| Three nodes, filtered with writes | 794, 767, 800; 6.5 to 7.4 | 792, 660, 881; 7.4 to 12 |
+| Six nodes, unfiltered | 475, 507, 484; 11 to 13 | 499, 458, 550; 10 to 18 |
+| Six nodes, filtered with writes | 291, 307, 291; 11 to 12 | 296, 268, 309; 8.2 to 11 |
+
+The host took back 249 CPU-seconds during the candidate's second run, and at most 45 during any other. During the restore of a backup,
+the candidate's search p99 was 1.42 and 1.81 times its baseline in two runs (G3), at 1,629 and 2,280 searches/s.
