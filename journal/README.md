@@ -37,6 +37,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Founding a cluster only once](decisions/founding.md)
 - [Full disks](decisions/full-disk.md)
 - [A large group displaced all others from a prefetch](decisions/grouped-prefetch-passes.md)
+- [Encoding payloads for gRPC](decisions/grpc-responses.md)
 - [Only a recovery changes the membership unsafely](decisions/guarded-removals.md)
 - [`drop_replica` ignored `min_active`](decisions/guarded-replica-drops.md)
 - [Which of Qdrant's request fields were ignored](decisions/ignored-request-fields.md)

@@ -52,20 +52,24 @@ fills a frame. The plan to delete delegation lost at this rate. The effect of ke
 
 ### With delegation again
 
-A node now forwards a whole page to the delegate, which runs it like a client's, so no batch depends on one search. The candidates
+A node forwards a whole page to the delegate, which runs it like a client's, so no batch depends on one search. The candidates
 also have search phases, the code budget and [direct gRPC encoding](grpc-responses.md). They were one binary with temporary switches.
 
 | Variant | `wide` | `tiny`, 8,000/s |
 | --- | --- | --- |
 | `5c8f7df` | 75, 67, 71; 15 to 17; 29 to 34 | See above |
-| Frames | 57, 61, 65; 7.6 to 8.5; 16 to 24 | |
+| Frames (chosen) | 57, 61, 65; 7.6 to 8.5; 16 to 24 | |
 | Frames, flushed every 12 ms or more | | 704, 661, 704; 8.1 to 8.8; 14 to 15 |
-| Frames and delegation (chosen) | 73, 73, 86; 27 to 34; 57 to 78 | 963, 921, 998; 6.6 to 8.4; 12 to 16 |
+| Frames and delegation | 73, 73, 86; 27 to 34; 57 to 78 | 963, 921, 998; 6.6 to 8.4; 12 to 16 |
 
 Delegation saves CPU time, but **doubles the latency of `wide` against `5c8f7df`**, to a p99 above 50 ms. The probable cause is that both
 phases wait for a flush, whose interval settles at six times the service time. A `FLUSH_INTERVAL_FACTOR` of 1 makes that two times,
 and was not measured. The goal of four times the searches per CPU-second is missed by far: a part still costs about 1 ms with its share
 of the writes and of the idle cost, against 10 to 13 µs for the prototype's messages. No load had 40 nodes per search.
+
+**Decision: no delegation.** Capacity is defined by a p99 under 50 ms, which it breaks on `wide`. Without it, `wide` serves about 13% fewer searches per
+CPU-second than `5c8f7df`, at about 60% of its p99. At the retailer's 667 searches/s per coordinator, frames should fill without it; that was not measured.
+The code is in the commit "Delegate wide searches so that they fill frames", which "Remove delegation again" reverts.
 
 Covers of fewer than eight nodes use neither mechanism. `5c8f7df` against the same candidate, with p99 ranges:
 

@@ -1,7 +1,6 @@
 //! Linearizable reads that cover each shard exactly once (G2, G9).
 
 mod batch_tasks;
-mod delegation;
 mod fan_out;
 mod groups;
 mod in_flight_limit;

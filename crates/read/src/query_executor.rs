@@ -5,12 +5,8 @@ use std::sync::Arc;
 use liveshard_storage::StorageContext;
 
 use crate::{
-    delegation::{SearchDelegator, register_delegate_handler},
-    plan_lengths::PlanLengths,
-    repeated_search::RepeatedSearch,
-    search::Search,
-    search_phases::SearchPhase,
-    shard_reader::ShardReader,
+    plan_lengths::PlanLengths, repeated_search::RepeatedSearch, search::Search,
+    search_phases::SearchPhase, shard_reader::ShardReader,
 };
 
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
@@ -18,7 +14,6 @@ pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) storage: Arc<StorageContext>,
     pub(crate) plan_lengths: PlanLengths,
-    pub(crate) delegator: SearchDelegator,
 }
 
 impl QueryExecutor {
@@ -27,13 +22,10 @@ impl QueryExecutor {
         reader.register_operation::<SearchPhase>();
         reader.register_operation::<Search>();
         reader.register_operation::<RepeatedSearch>();
-        let executor = Arc::new(Self {
+        Arc::new(Self {
             reader,
             storage,
             plan_lengths: PlanLengths::default(),
-            delegator: SearchDelegator::new(),
-        });
-        register_delegate_handler(&executor);
-        executor
+        })
     }
 }
