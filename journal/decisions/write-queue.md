@@ -17,7 +17,7 @@ A backlog in the log can be neither refused nor bypassed by reads. So it now for
 
 | Part | Rule | Why |
 | --- | --- | --- |
-| Window | The unapplied bytes of a shard double while writes take under 200 ms, and halve otherwise | A fixed 4 MiB for 64 shards would be 25 s of a 10 MiB/s disk. One window per node would let a blocked shard hold all others. |
+| Window | The unapplied bytes of a shard double while writes take under 200 ms more than the fastest one, and halve otherwise | A fixed 4 MiB for 64 shards would be 25 s of a 10 MiB/s disk. One window per node would let a blocked shard hold all others. |
 | Memtables | A write waits at 3/4 of the limit, on the leader and on a quorum. Followers send reports while they are above it | The last quarter is for entries that other leaders have admitted. Waiting for all voters would let one slow disk fail writes. |
 | Overload | The queue has not been empty for 2 s, and holds more than it passes in a second, and more than 16 writes | The wait in this queue excludes failovers and a transfer's intended delays, so neither needs a special case. |
 | Refusal | The leader tells the coordinator of each further write to refuse that shard for the excess wait | If 64 leaders each refused half of their parts, no write to all shards would succeed. |
@@ -52,8 +52,18 @@ The first version measured the rate over 2 s, and granted a new burst whenever t
 the queue emptied every few seconds. At five times the capacity, it then admitted 300 writes at once, and most of them timed out. The rate is now
 that of 10 s, and an overload within that period grants no burst.
 
+The window first compared the whole latency with 200 ms. An independent, model-run test put a round trip of 220 ms between three idle nodes, which
+kept the window at its minimum. These are the successes and refusals of closed loops on one shard, in single runs of 12 s:
+
+| Workers | 0.3.0 | Whole latency | Latency above the minimum |
+| --- | --- | --- | --- |
+| 48, with 200 kB per write | 737, 0 | 134, 265 | 727, 0 |
+| 200, with 100 bytes | 3,058, 0 | 1,540, 1,289 | 3,078, 0 |
+
 ## Limits
 
+- The minimum latency never expires, because a recent minimum would rise with a standing backlog. So a latency that rises by over 200 ms
+  while the process runs still shrinks the window to two large writes, or 32 small ones.
 - The first 2 s of an overload are admitted whole. At five times the capacity, they took 10 s to drain.
 - Each coordinator still sends one write per notice, which lasts at most 2 s. With very many coordinators and a stopped flush, only the timeout
   of 20 s bounds the queue. At cluster version 3 there are no notices or reports between nodes.

@@ -6,8 +6,8 @@ use std::{collections::VecDeque, time::Duration};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-/// The time from proposal to application at which the window stops growing.
-const TARGET_LATENCY: Duration = Duration::from_millis(200);
+/// The window stops growing once writes take this much longer than `State::min_latency`.
+const TARGET_DELAY: Duration = Duration::from_millis(200);
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 64 << 20;
 /// A smaller write counts as this size.
@@ -33,6 +33,8 @@ pub(crate) struct ShardQueue {
 
 struct State {
     window_bytes: usize,
+    /// The shortest time from proposal to application, which a smaller window would not reduce.
+    min_latency: Duration,
     unapplied_bytes: usize,
     queued_count: usize,
     last_empty_time: Instant,
@@ -58,6 +60,7 @@ impl Default for ShardQueue {
             slot_released: Notify::new(),
             state: Mutex::new(State {
                 window_bytes: MIN_WINDOW_BYTES,
+                min_latency: Duration::MAX,
                 unapplied_bytes: 0,
                 queued_count: 0,
                 last_empty_time: Instant::now(),
@@ -158,7 +161,9 @@ impl WindowSlot<'_> {
     /// A full window of fast writes doubles it, and one of slow writes halves it.
     pub fn complete_write(self) {
         let mut state = self.queue.state.lock();
-        if self.start_time.elapsed() > TARGET_LATENCY {
+        let latency = self.start_time.elapsed();
+        state.min_latency = state.min_latency.min(latency);
+        if latency - state.min_latency > TARGET_DELAY {
             let window_bytes = state.window_bytes.saturating_sub(self.byte_count / 2);
             state.window_bytes = MIN_WINDOW_BYTES.max(window_bytes);
         } else if state.queued_count > 0 && 2 * state.unapplied_bytes > state.window_bytes {

@@ -292,3 +292,16 @@ fn voter_without_memory_refuses_only_new_points() {
         });
     }
 }
+
+/// The latency of an idle shard is no backlog, so it must not shrink the window.
+#[test]
+fn high_network_latency_causes_no_refusals() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 1).await;
+        for host in cluster.list_hosts() {
+            host.machine.get_disk().set_bandwidth(None);
+        }
+        simulation.get_network().set_latency_ms(110..=110);
+        run_bulk_load(&cluster, 100, BATCH_POINT_COUNT, 8).await;
+    });
+}
