@@ -38,6 +38,20 @@ It now refuses at 250,000, and restarts.
 The limit per request followed the largest budget ever seen, because the allocator returns freed memory late. After a lasting shrinkage, a read between
 the two limits always got 429. The limit now follows the peak of the last 10 to 20 s, and such a read waits: it proceeds if the memory returns, and gets 422 otherwise.
 
+## What still ends a node
+
+An independent, model-run test used one node with two shards, and a debug build. The limit of the points was 209 MiB of 384, and 425 MiB of 768.
+
+| Workload | Memory | Result |
+| --- | --- | --- |
+| Upserts of 128 dimensions, with four indexes | 384 MiB | 507 at 668,000 points. The next training ended the node, and again after each restart. |
+| The same | 768 MiB | Killed before any 507, in both runs: at an estimate of 404 MiB beside a training, and at 315 MiB without one, for an unknown cause. One of three restarts was killed too. |
+| 30 indexed integers added to existing points | 384 MiB | Never refused, and killed. One of two runs restarted. |
+| A new index of 30 integers on 500,000 points | 384 MiB | Killed after each restart, as was 0.3.0. |
+
+The sampling of a training holds about 100 MiB in its four batches of 8 MiB. With batches of 1 MiB, one load survived a short observation and a restart. Of two restarts
+from a full directory, one was killed before the training, and one 2 s after it. That change was dropped.
+
 ## Limits
 
 - Transfers and restores do not check the account, and the planner does not know it.
