@@ -526,7 +526,7 @@ impl BackupStore {
         })
     }
 
-    pub(crate) async fn require_no_tombstone(&self, name: &str) -> Result<()> {
+    pub async fn require_no_tombstone(&self, name: &str) -> Result<()> {
         if self.has_object(DELETED_PREFIX, name).await? {
             return Err(Error::NotFound(format!(
                 "Backup `{name}` was deleted while it ran"

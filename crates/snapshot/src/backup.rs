@@ -131,8 +131,7 @@ pub async fn create_backup(
             if matches!(error, Error::NotFound(_)) || !failover.prepare_retry(&snapshots, &error) {
                 return Err(delete_failed_backup(&snapshots, &plan.name, error).await);
             }
-            let parent = Parent::FailedAttempt(&plan);
-            let result = begin_backup(&snapshots, &mut failover, &collection, parent).await;
+            let result = begin_retry(&snapshots, &mut failover, &collection, &plan).await;
             // This keeps the objects that the new plan shares.
             delete_failed_backup(&snapshots, &plan.name, error).await;
             backup = result.inspect_err(
@@ -167,6 +166,22 @@ async fn begin_backup(
         .begin_backup(&mut backup.plan, descriptors, backup.parent.as_ref())
         .await
     {
+        Ok(()) => Ok(backup),
+        Err(error) => Err(delete_failed_backup(snapshots, &backup.plan.name, error).await),
+    }
+}
+
+/// `failed_plan` is listed until the retry has its own plan, so its deletion cancels the retry.
+async fn begin_retry(
+    snapshots: &Arc<SnapshotCoordinator>,
+    failover: &mut Failover,
+    collection: &Collection,
+    failed_plan: &BackupPlan,
+) -> Result<PreparedBackup> {
+    let parent = Parent::FailedAttempt(failed_plan);
+    let backup = begin_backup(snapshots, failover, collection, parent).await?;
+    let store = snapshots.repository.require_store()?;
+    match store.require_no_tombstone(&failed_plan.name).await {
         Ok(()) => Ok(backup),
         Err(error) => Err(delete_failed_backup(snapshots, &backup.plan.name, error).await),
     }

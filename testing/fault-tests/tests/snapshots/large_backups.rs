@@ -100,6 +100,33 @@ fn repeated_backup_shares_the_objects_of_its_failed_attempt() {
 }
 
 #[test]
+fn deletion_of_a_failed_attempt_cancels_its_retry() {
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 600).await;
+        let hosts = fixture.cluster.list_first_shard_hosts(SOURCE);
+        let (host, holder) = (&hosts[0], &hosts[2]);
+        sleep(Duration::from_secs(10)).await;
+        let upload_failpoints =
+            [(holder.machine.get_failpoints()).hold_failpoint("backup.upload_file")];
+        let cancellation = async {
+            wait_for_hit(&upload_failpoints).await;
+            let plan_failpoints =
+                [(host.machine.get_failpoints()).hold_failpoint("backup.write_plan")];
+            holder.machine.kill_process();
+            wait_for_hit(&plan_failpoints).await;
+            let [failed_attempt] = list_backups(host).await.try_into().unwrap();
+            delete_backup(host, &failed_attempt).await;
+        };
+        let (result, ()) = tokio::join!(create_backup(host.clone()), cancellation);
+        assert!(matches!(result, Err(Error::NotFound(_))), "{result:?}");
+        assert_eq!(
+            fixture.list_objects("").await,
+            fixture.list_objects("deleted").await
+        );
+    });
+}
+
+#[test]
 fn increment_reads_each_shared_object_with_one_request() {
     run_simulation(3, async |simulation| {
         let fixture = Fixture::start(&simulation, 3, 600).await;
