@@ -57,3 +57,7 @@ from a full directory, one was killed before the training, and one 2 s after it.
 - Transfers and restores do not check the account, and the planner does not know it.
 - Codebooks, merges, training samples and the validation of uploads are not charged. The last two size themselves by the available memory.
 - The shares of log entries assume that a node sends large entries to two peers at a time.
+
+The load of 768 MiB was repeated with release builds, twice each and side by side, to see whether the account had made it worse. Without the account,
+the node was killed at 1.31 and 1.56 million points, and three of four restarts were killed too. With it, both runs got 507 at 1.36 million. One node was killed
+within the next 8 s, and both restarted.
