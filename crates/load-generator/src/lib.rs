@@ -13,6 +13,7 @@ pub mod ingest;
 pub mod ledger;
 pub mod load;
 pub mod options;
+pub mod partition;
 pub mod queries;
 pub mod reports;
 pub mod requests;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{
     Catalog, FilterKind, Product, ProductFilter, QueryPurpose, Stream, create_rng,
 };
-use crate::workload::Partition;
+use crate::partition::Partition;
 
 /// Neighbors kept per requested result. The surplus replaces neighbors that writes remove.
 const NEIGHBORS_PER_RESULT: usize = 3;

@@ -14,6 +14,7 @@ use crate::checker::SearchAnswer;
 use crate::client::Client;
 use crate::ledger::{Ledger, Write, WriteKind};
 use crate::options::TrafficOptions;
+use crate::partition::Partition;
 use crate::queries::{QueryKey, QuerySet};
 use crate::requests::{RequestBuilder, SearchEffort, parse_hits, require_completed_update};
 use crate::statistics::{Operation, Sample};
@@ -38,22 +39,6 @@ pub struct TrafficMix {
     pub filter_kinds: Vec<FilterKind>,
     pub has_writes: bool,
     pub effort: SearchEffort,
-}
-
-/// One client's part of the keys and of the bulk work.
-#[derive(Clone, Copy)]
-pub struct Partition {
-    pub index: u64,
-    pub count: u64,
-}
-
-impl Partition {
-    pub const ALL: Self = Self { index: 0, count: 1 };
-
-    pub fn select_items<T>(self, items: Vec<T>) -> Vec<T> {
-        let items = items.into_iter().skip(self.index as usize);
-        items.step_by(self.count as usize).collect()
-    }
 }
 
 /// The data, the connections and the write history of one benchmark.

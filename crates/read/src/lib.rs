@@ -24,6 +24,7 @@ mod search_planning;
 mod serving;
 mod shard_groups;
 mod shard_reader;
+mod sparse_rounds;
 mod sparse_search;
 mod view_loads;
 

@@ -26,7 +26,8 @@ use crate::{
     request_memory::release_memory_above,
     requests::{read_page, retrieve_points},
     search_dispatch::run_searches,
-    sparse_search::{SparseSearch, run_sparse_searches},
+    sparse_rounds::run_sparse_searches,
+    sparse_search::SparseSearch,
 };
 
 /// The score of each hit of a query without a vector.

@@ -1,29 +1,26 @@
-//! Searches of sparse vectors. All those of a request share one call per node, or two if a node
-//! needs the frequencies of other nodes for the `idf` modifier.
+//! A node's part of the searches of sparse vectors.
 
 use std::sync::Arc;
 
 use liveshard_model::{
-    Distance, Filter, QueryRequest, Result, ScoredRecord, SparseParams, Vector, limits::ResultSize,
+    Filter, QueryRequest, Result, ScoredRecord, SparseParams, Vector, limits::ResultSize,
 };
 use liveshard_query::{
-    Frequencies, GroupedViews, SparseRequest, count_sparse_frequencies, merge_search_results,
-    search_sparse_vectors,
+    Frequencies, GroupedViews, SparseRequest, count_sparse_frequencies, search_sparse_vectors,
 };
-use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 
-use crate::{ReadOperation, ShardReader, fan_out::read_all_shards};
+use crate::ReadOperation;
 
 /// A call for more hits is too long for its duration to indicate a slow node.
 const MAX_HEDGED_HIT_COUNT: usize = 1_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SparseSearch {
-    request: Arc<SparseRequest>,
+    pub request: Arc<SparseRequest>,
     /// Present until the query's values are multiplied by their inverse document frequencies.
-    idf_corpus: Option<Filter>,
+    pub idf_corpus: Option<Filter>,
 }
 
 impl SparseSearch {
@@ -42,7 +39,7 @@ impl SparseSearch {
         }
     }
 
-    fn apply_idf(&mut self, frequencies: &Frequencies) {
+    pub fn apply_idf(&mut self, frequencies: &Frequencies) {
         Arc::make_mut(&mut self.request).apply_idf(frequencies);
         self.idf_corpus = None;
     }
@@ -51,8 +48,8 @@ impl SparseSearch {
 /// Only a collection of cluster version 4 has sparse vectors.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SearchSparse {
-    searches: Vec<SparseSearch>,
-    shard_count: usize,
+    pub searches: Vec<SparseSearch>,
+    pub shard_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,41 +100,4 @@ impl ReadOperation for SearchSparse {
         }
         Ok(outputs)
     }
-}
-
-/// Returns the ranking of each of `searches`.
-pub(crate) async fn run_sparse_searches(
-    reader: &ShardReader,
-    resolved: &ResolvedCollection,
-    searches: Vec<SparseSearch>,
-) -> CollectionResult<Vec<Vec<ScoredRecord>>> {
-    let mut rankings = vec![Vec::new(); searches.len()];
-    let mut pending_searches = Vec::from_iter(searches.into_iter().enumerate());
-    while !pending_searches.is_empty() {
-        let operation = SearchSparse {
-            searches: (pending_searches.iter().map(|(_, search)| search.clone())).collect(),
-            shard_count: resolved.collection.shards.len(),
-        };
-        let parts = Box::pin(read_all_shards(reader, resolved, operation)).await?;
-        let mut parts = Vec::from_iter(parts.into_iter().map(Vec::into_iter));
-        pending_searches.retain_mut(|(index, search)| {
-            let (mut results, mut frequencies) = (Vec::new(), Frequencies::default());
-            for output in parts.iter_mut().flat_map(Iterator::next) {
-                match output {
-                    SparseOutput::Hits(hits) => results.push(hits),
-                    SparseOutput::Frequencies(addend) => frequencies += addend,
-                }
-            }
-            let is_pending = search.idf_corpus.is_some() && results.is_empty();
-            match is_pending {
-                true => search.apply_idf(&frequencies),
-                false => {
-                    rankings[*index] =
-                        merge_search_results(results, Distance::Dot, 0, search.request.limit)
-                }
-            }
-            is_pending
-        });
-    }
-    Ok(rankings)
 }

@@ -15,9 +15,9 @@ use tokio::time::timeout;
 use crate::{
     coordinator::SnapshotCoordinator,
     failover::Failover,
-    history::record_snapshot_hash,
     lease::SnapshotLease,
     server::{SnapshotServer, create_replica_error, wait_for_current_replica},
+    snapshot_hashes::record_snapshot_hash,
 };
 
 /// How long a request waits for a checkpoint that may not fit on the disk.

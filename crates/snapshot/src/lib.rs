@@ -19,6 +19,7 @@ mod restore_driver;
 mod restore_progress;
 mod seeding;
 mod server;
+mod snapshot_hashes;
 mod tasks;
 mod upload;
 mod validation;

@@ -2,10 +2,9 @@
 
 use std::{ops::Range, sync::Arc};
 
-use liveshard_model::SparseVector;
 use liveshard_rows::{Bitset, Row, RowSet};
 
-use crate::{Collector, Segment, iterate_common_positions, search::search_part};
+use crate::{Segment, iterate_common_positions};
 
 /// A segment without its removed vectors.
 #[derive(Clone, Debug)]
@@ -75,7 +74,7 @@ impl Part {
 /// postings.
 #[derive(Clone, Debug, Default)]
 pub struct SparseIndex {
-    parts: Vec<Part>,
+    pub(crate) parts: Vec<Part>,
 }
 
 impl SparseIndex {
@@ -116,13 +115,6 @@ impl SparseIndex {
     ) {
         for part in &self.parts {
             part.count_frequencies(indexes, corpus, frequencies);
-        }
-    }
-
-    /// Passes `collector` every live vector that shares an index with `query` and reaches its minimum score.
-    pub fn search_vectors(&self, query: SparseVector, collector: &mut impl Collector) {
-        for part in self.parts.iter().rev() {
-            search_part(part, query, collector);
         }
     }
 }

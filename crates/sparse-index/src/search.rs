@@ -8,7 +8,7 @@ use std::ops::Range;
 use liveshard_model::SparseVector;
 use liveshard_rows::{Row, run_vectorized};
 
-use crate::{Part, Segment, iterate_common_positions, score::multiply_values};
+use crate::{Part, Segment, SparseIndex, iterate_common_positions, score::multiply_values};
 
 /// The scores of one window fit in the L1 cache.
 const WINDOW_LEN: usize = 4_096;
@@ -44,7 +44,16 @@ struct Window<'a> {
     candidates: Vec<u32>,
 }
 
-pub(crate) fn search_part(part: &Part, query: SparseVector, collector: &mut impl Collector) {
+impl SparseIndex {
+    /// Passes `collector` every live vector that shares an index with `query` and reaches its minimum score.
+    pub fn search_vectors(&self, query: SparseVector, collector: &mut impl Collector) {
+        for part in self.parts.iter().rev() {
+            search_part(part, query, collector);
+        }
+    }
+}
+
+fn search_part(part: &Part, query: SparseVector, collector: &mut impl Collector) {
     let segment = part.get_segment();
     let mut terms = Vec::from_iter(query.iterate_elements().map(|(index, query_value)| {
         let list = segment.find_list(index);

@@ -7,14 +7,15 @@ use std::{
     time::Duration,
 };
 
+use liveshard_cluster::Cluster;
 use liveshard_model::{ClusterVersion, GlobalShardId, NodeId};
-use liveshard_runtime::SpacePurpose;
-use liveshard_transport::{Message, TrafficClass};
+use liveshard_runtime::{Runtime, SpacePurpose};
+use liveshard_storage::StorageContext;
+use liveshard_transfer::Reconciler;
+use liveshard_transport::{Message, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-
-use crate::ProposalServer;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A report outlasts no failed follower by more than this.
@@ -71,35 +72,46 @@ impl PeerPressures {
 }
 
 /// Sends nothing while this node has no pressure.
-pub(crate) async fn send_pressure_reports(server: Arc<ProposalServer>) {
+pub(crate) async fn send_pressure_reports(
+    runtime: Runtime,
+    transport: Transport,
+    cluster: Cluster,
+    storage: Arc<StorageContext>,
+    reconciler: Reconciler,
+) {
     let mut recipient_ids = Vec::new();
     loop {
         sleep(REPORT_INTERVAL).await;
-        let mut reports = create_reports(&server);
+        let mut reports = create_reports(&runtime, cluster.get_node_id(), &storage, &reconciler);
         let previous_ids = std::mem::replace(&mut recipient_ids, reports.keys().copied().collect());
         for node_id in previous_ids {
             reports.entry(node_id).or_default();
         }
         for (node_id, report) in reports {
-            server.transport.send_message(node_id, &report);
+            transport.send_message(node_id, &report);
         }
     }
 }
 
 /// Addresses all voters, so that a new leader already has the reports.
-fn create_reports(server: &ProposalServer) -> BTreeMap<NodeId, PressureReport> {
+fn create_reports(
+    runtime: &Runtime,
+    own_id: NodeId,
+    storage: &StorageContext,
+    reconciler: &Reconciler,
+) -> BTreeMap<NodeId, PressureReport> {
     let mut reports = BTreeMap::<_, PressureReport>::new();
-    let is_memory_full = server.runtime.get_memory_account().is_full();
-    let space_bytes = (server.runtime.get_space_budget()).get_available_bytes(SpacePurpose::Write);
+    let is_memory_full = runtime.get_memory_account().is_full();
+    let space_bytes = (runtime.get_space_budget()).get_available_bytes(SpacePurpose::Write);
     let available_space_bytes = (space_bytes <= MAX_REPORTED_SPACE_BYTES).then_some(space_bytes);
     let affects_all_shards = is_memory_full || available_space_bytes.is_some();
-    let has_flush_backlog = server.storage.has_flush_backlog();
-    if server.runtime.get_cluster_version() < ClusterVersion::V4
+    let has_flush_backlog = storage.has_flush_backlog();
+    if runtime.get_cluster_version() < ClusterVersion::V4
         || !(affects_all_shards || has_flush_backlog)
     {
         return reports;
     }
-    for (&global_shard_id, replica) in server.reconciler.load_table().iter() {
+    for (&global_shard_id, replica) in reconciler.load_table().iter() {
         let is_lagging = has_flush_backlog && replica.get_store().has_flush_backlog();
         if affects_all_shards || is_lagging {
             let configuration = replica.get_group().get_status().effective_configuration;
@@ -111,6 +123,6 @@ fn create_reports(server: &ProposalServer) -> BTreeMap<NodeId, PressureReport> {
             }
         }
     }
-    reports.remove(&server.cluster.get_node_id());
+    reports.remove(&own_id);
     reports
 }

@@ -133,7 +133,14 @@ impl ProposalServer {
         transport.register_message_handler(move |_, notice| {
             receiver.overloaded_shards.record_notice(notice);
         });
-        (runtime.spawn_task(send_pressure_reports(server.clone()))).detach();
+        let reports = send_pressure_reports(
+            server.runtime.clone(),
+            server.transport.clone(),
+            server.cluster.clone(),
+            server.storage.clone(),
+            server.reconciler.clone(),
+        );
+        runtime.spawn_task(reports).detach();
         server
     }
 

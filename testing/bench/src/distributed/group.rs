@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use liveshard_load_generator::admin::POLL_INTERVAL;
-use liveshard_load_generator::workload::Partition;
+use liveshard_load_generator::partition::Partition;
 use liveshard_testkit::wait_until;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

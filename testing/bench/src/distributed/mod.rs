@@ -20,13 +20,14 @@ use liveshard_load_generator::client::Client;
 use liveshard_load_generator::ingest::{upload_points, verify_catalog, wait_until_green};
 use liveshard_load_generator::ledger::Ledger;
 use liveshard_load_generator::load::Load;
+use liveshard_load_generator::partition::Partition;
 use liveshard_load_generator::queries::{Neighbor, QuerySet};
 use liveshard_load_generator::requests::SearchEffort;
 use liveshard_load_generator::run::open_catalog;
 use liveshard_load_generator::statistics::{
     Sample, TrafficSummary, WindowSummary, to_milliseconds,
 };
-use liveshard_load_generator::workload::{Partition, TrafficMix, Workload};
+use liveshard_load_generator::workload::{TrafficMix, Workload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
