@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use liveshard_fault_tests::{Host, TestCluster, Workload};
+use liveshard_fault_tests::{
+    Host, RECOVERY_TIMEOUT, TestCluster, Workload, create_collection_request,
+};
 use liveshard_history::Write;
-use liveshard_model::ClusterVersion;
-use liveshard_simulator::{Simulation, run_simulation};
+use liveshard_model::*;
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use tokio::time::sleep;
 
 const HOST_COUNT: usize = 24;
 const CLIENT_COUNT: usize = 24;
+const SEARCHES_PER_CLIENT: usize = 50;
 /// Each frame passes it once.
 const LOAD_FAILPOINT: &str = "node.load_views";
 /// Each part passes it once.
@@ -41,7 +44,7 @@ async fn search_all_points(workload: &Workload, host: &Host) {
 async fn run_clients(workload: &Workload, hosts: &[Host]) {
     let clients = (0..CLIENT_COUNT).map(async |index| {
         let host = &hosts[index % hosts.len()];
-        for _ in 0..50 {
+        for _ in 0..SEARCHES_PER_CLIENT {
             let write = Write::Upsert(workload.allocate_write_id());
             (workload.write_keys(host, &[index as u64], write).await).unwrap();
             search_all_points(workload, host).await;
@@ -115,6 +118,77 @@ fn burst_of_searches_shares_frames_and_completes() {
         let frame_size = measure_frame_size(&hosts, join_all(searches)).await;
         assert!(frame_size > 2.0, "{frame_size}");
         workload.check_history();
+    });
+}
+
+/// With one replica per shard there are no hedges, so each host gets one part of each started search.
+#[test]
+fn coordinator_starts_a_bounded_share_of_a_burst() {
+    const SHARD_COUNT: usize = 8;
+    const DIMENSION: usize = 4096;
+    const MAX_IN_FLIGHT_BYTES: usize = 16 << 20;
+    /// The vector, the other fields of the request, and the overhead of a part.
+    const PART_BYTES: usize = 4 * DIMENSION + 64 + 512;
+    const MAX_SEARCH_COUNT: usize = MAX_IN_FLIGHT_BYTES / (SHARD_COUNT * PART_BYTES);
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, SHARD_COUNT).await;
+        let create_collection = cluster.retry_request(|node| async move {
+            let mut request = create_collection_request(SHARD_COUNT as u32, 1);
+            request.vectors.get_mut("").unwrap().dimension = DIMENSION;
+            node.create_collection("products", request).await
+        });
+        create_collection.await;
+        let (hosts, vector) = (cluster.list_hosts(), Vector::from_iter([1.0; DIMENSION]));
+        let write = WriteRequest::Upsert(Vec::from_iter((0..10).map(|key| Point {
+            id: PointId::Integer(key),
+            vectors: [(VectorName::new(), vector.clone())].into(),
+            payload: Payload::default(),
+        })));
+        let write = hosts[0].run_request(async |node| node.write_points("products", write).await);
+        write.await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+
+        let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+        let holds = Vec::from_iter(failpoints.map(|set| set.hold_failpoint(PART_FAILPOINT)));
+        let searches = (0..3 * MAX_SEARCH_COUNT).map(async |_| {
+            let queries = vec![QueryRequest::new(
+                QueryTarget::from_vector(vector.clone()),
+                10,
+            )];
+            let search =
+                hosts[0].run_request(async |node| node.query_points("products", queries).await);
+            assert_eq!(search.await.unwrap()[0].len(), 10);
+        });
+        let check_and_release_parts = async {
+            // A stalled search returns its permits after 250 ms.
+            sleep(Duration::from_millis(200)).await;
+            let part_counts = Vec::from_iter(holds.into_iter().map(|hold| hold.get_hit_count()));
+            assert_eq!(part_counts, [MAX_SEARCH_COUNT as u64; SHARD_COUNT]);
+        };
+        futures::join!(join_all(searches), check_and_release_parts);
+    });
+}
+
+#[test]
+fn two_phase_searches_share_frames_and_are_linearizable() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, HOST_COUNT).await;
+        let workload = Workload::create_collection(&cluster, "products", 16, 3).await;
+        workload.load_static_points(4_000).await;
+        let has_codebook = || !cluster.get_collection("products").codebooks.is_empty();
+        wait_until(RECOVERY_TIMEOUT, has_codebook).await;
+        sleep(Duration::from_secs(20)).await;
+
+        let hosts = cluster.list_hosts();
+        let second_phases =
+            (hosts[0].machine.get_failpoints()).count_hits("node.rescore_candidates");
+        let frame_size = measure_frame_size(&hosts, run_clients(&workload, &hosts[..1])).await;
+        assert!(frame_size > 2.0, "{frame_size}");
+        let phase_count = second_phases.get_hit_count() as usize;
+        assert!(
+            phase_count >= CLIENT_COUNT * SEARCHES_PER_CLIENT,
+            "{phase_count}"
+        );
     });
 }
 
