@@ -14,7 +14,6 @@ use tonic::{Response, Status};
 
 use crate::COLLECTION_NAME;
 use crate::catalog::{Catalog, Product};
-use crate::checker::Hit;
 use crate::options::TrafficOptions;
 use crate::queries::{QueryKey, QuerySet};
 
@@ -136,6 +135,14 @@ pub fn parse_point_id(id: Option<&PointId>) -> u64 {
         Some(&PointIdOptions::Num(id)) => id,
         _ => u64::MAX,
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Hit {
+    pub id: u64,
+    pub score: f32,
+    /// `None` if the returned payload is not that of any version of the point.
+    pub version: Option<u32>,
 }
 
 pub fn parse_hits(response: QueryResponse) -> Vec<Hit> {

@@ -5,7 +5,7 @@ use liveshard_model::ClusterVersion;
 use liveshard_replica::{ShardReplica, has_new_point};
 use liveshard_replication::{OverloadCause, ProposeError};
 
-use crate::serving::{ProposalFailure, ProposalServer};
+use crate::proposal_server::{ProposalFailure, ProposalServer};
 
 /// Every voter counts, because one that applies the write without the memory may be killed.
 pub(crate) async fn check_point_memory(

@@ -16,7 +16,10 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::serving::{Proposal, ProposalFailure, ProposalResult, ProposalServer, propose_locally};
+use crate::{
+    proposal_server::{Proposal, ProposalFailure, ProposalResult, ProposalServer},
+    serving::propose_locally,
+};
 
 /// A failed leader ends an attempt much sooner. This allows for a large write on a slow disk.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);

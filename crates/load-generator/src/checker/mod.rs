@@ -7,5 +7,5 @@ mod tests;
 mod violations;
 
 pub use self::points::check_retrieval;
-pub use self::searches::{Hit, Recall, SearchAnswer, check_searches};
+pub use self::searches::{Recall, SearchAnswer, check_searches};
 pub use self::violations::Violations;

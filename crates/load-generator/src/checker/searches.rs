@@ -15,14 +15,7 @@ use super::violations::{ViolationKind, Violations};
 use crate::catalog::{Catalog, FilterKind, Product};
 use crate::ledger::Ledger;
 use crate::queries::{QueryKey, QuerySet};
-
-#[derive(Clone, Copy, Debug)]
-pub struct Hit {
-    pub id: u64,
-    pub score: f32,
-    /// `None` if the returned payload is not that of any version of the point.
-    pub version: Option<u32>,
-}
+use crate::requests::Hit;
 
 pub struct SearchAnswer {
     pub key: QueryKey,

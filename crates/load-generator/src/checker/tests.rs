@@ -12,6 +12,7 @@ use super::*;
 use crate::catalog::{Catalog, FilterKind, Product, QueryPurpose};
 use crate::ledger::{Ledger, WriteKind};
 use crate::queries::{QueryKey, QuerySet};
+use crate::requests::Hit;
 
 const KEY: QueryKey = QueryKey {
     limit: 10,
