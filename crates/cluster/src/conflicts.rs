@@ -1,5 +1,5 @@
 //! Handles contact with a member of another cluster (G8): one with another id, or with a diverged
-//! recovery history. See `journal/decisions/founding.md`.
+//! lineage. See `journal/decisions/founding.md`.
 
 use std::{
     cmp::Reverse,
@@ -254,7 +254,7 @@ impl Cluster {
             ),
         };
         let other_cluster = match other_cluster_id == map.cluster_id {
-            true => "which another metadata recovery has created".into(),
+            true => "which another metadata recovery or an old disk has created".into(),
             false => other_cluster_id.to_string(),
         };
         Conflict {

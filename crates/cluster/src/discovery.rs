@@ -56,7 +56,7 @@ pub(crate) enum ProbeResponse {
         changed_addresses: Vec<String>,
         map_update: Option<MapUpdate>,
     },
-    /// The recovery histories of the two nodes diverge. Only a node at cluster version 4 receives it.
+    /// The lineages of the two nodes diverge. Release 0.3.0 sends no lineage, so it never receives this.
     Diverged(Announcement),
 }
 

@@ -10,7 +10,7 @@ use std::{
 use liveshard_model::{Error, NodeId, Result};
 use liveshard_runtime::{Runtime, retry_on_full_disk};
 use liveshard_shard_map::ShardMap;
-use liveshard_transport::Transport;
+use liveshard_transport::{Lineage, Transport};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
@@ -125,7 +125,7 @@ pub async fn join_cluster(
     majority_changes::register_handler(transport, store.clone());
     map_forks::register_handler(runtime, transport, &store);
     transport.set_map_version(map.version);
-    transport.set_recovery_history(&map.recovery_history);
+    transport.set_lineage(create_lineage(&map));
     transport.set_identity(map.cluster_id, node_id);
     let membership = Membership {
         node_id,
@@ -206,7 +206,7 @@ impl Membership {
         let maintain_map = async move {
             tokio::join!(
                 store.publish_maps(&runtime, |map| {
-                    transport.set_recovery_history(&map.recovery_history);
+                    transport.set_lineage(create_lineage(map));
                     discovery.set_map(map);
                     transport.set_map_version(map.version);
                 }),
@@ -252,5 +252,12 @@ impl Membership {
             return true;
         }
         is_majority_heard_within(MAJORITY_WINDOW)
+    }
+}
+
+fn create_lineage(map: &ShardMap) -> Lineage {
+    Lineage {
+        recovery_history: map.recovery_history.clone(),
+        join_tokens: (map.nodes.values().map(|node| (node.id, node.join_token.0))).collect(),
     }
 }

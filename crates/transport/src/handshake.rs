@@ -3,7 +3,7 @@
 
 use std::{io, ops::RangeInclusive, time::Duration};
 
-use liveshard_model::{ClusterId, ClusterVersion, NodeId, RecoveryHistory};
+use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_runtime::Connection;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -11,7 +11,9 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{TrafficClass, frame::encode_frame, process_token::ProcessToken, transport::Shared};
+use crate::{
+    Lineage, TrafficClass, frame::encode_frame, process_token::ProcessToken, transport::Shared,
+};
 
 const MAX_HANDSHAKE_BYTES: u32 = 4096;
 /// Follows a probe and its reply, so that they fail on a link that drops large packets. Every
@@ -83,8 +85,9 @@ pub(crate) async fn open_connection(
                 write_handshake(shared, &mut connection, &(&hello, token, PROBE_PADDING)).await?
             }
             _ => {
-                let history = shared.recovery_history.lock().clone();
-                write_handshake(shared, &mut connection, &(&hello, token, history)).await?
+                let node_id = shared.identity.get().map(|identity| identity.node_id);
+                let lineage = shared.lineage.lock().to_summary(node_id);
+                write_handshake(shared, &mut connection, &(&hello, token, lineage)).await?
             }
         }
         let frame = read_handshake(&mut connection).await?;
@@ -158,14 +161,13 @@ pub(crate) struct HandshakeFrame {
     pub body: Vec<u8>,
 }
 
-/// Whether the hello in `frame` has a recovery history that diverges from that of this node. The
-/// history follows the token. Release 0.3.0 sends none, and ignores it.
-pub(crate) fn has_diverged_history(shared: &Shared, frame: &HandshakeFrame) -> bool {
-    postcard::from_bytes::<(Hello, Option<ProcessToken>, RecoveryHistory)>(&frame.body).is_ok_and(
-        |(hello, _, history)| {
+/// Whether the hello in `frame` has a lineage that diverges from that of this node. The
+/// lineage follows the token. Release 0.3.0 sends none, and ignores it.
+pub(crate) fn has_diverged_lineage(shared: &Shared, frame: &HandshakeFrame) -> bool {
+    postcard::from_bytes::<(Hello, Option<ProcessToken>, Lineage)>(&frame.body).is_ok_and(
+        |(hello, _, lineage)| {
             // A probe has its padding there.
-            !matches!(hello, Hello::Probe(_))
-                && history.diverges_from(&shared.recovery_history.lock())
+            !matches!(hello, Hello::Probe(_)) && lineage.diverges_from(&shared.lineage.lock())
         },
     )
 }

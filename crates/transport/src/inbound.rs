@@ -14,7 +14,7 @@ use crate::{
     frame::{FrameReader, Header, decode_body, encode_error_response},
     handlers::JoinHandlers,
     handshake::{
-        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_hello, has_diverged_history,
+        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_hello, has_diverged_lineage,
         read_handshake, report_mismatch, write_handshake, write_with_versions,
     },
     process_token::{ProcessToken, admit_process},
@@ -100,7 +100,7 @@ async fn admit_connection(
     mut connection: Box<dyn Connection>,
 ) -> io::Result<()> {
     let frame = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut connection)).await?;
-    let has_diverged = (frame.as_ref()).is_ok_and(|frame| has_diverged_history(&shared, frame));
+    let has_diverged = (frame.as_ref()).is_ok_and(|frame| has_diverged_lineage(&shared, frame));
     if let Ok(frame) = &frame
         && let Some(version) = accept_outdated_hello(&shared, frame)
     {
@@ -134,7 +134,7 @@ async fn admit_connection(
             Err(format!("this is not a node of cluster {}", to.cluster_id))
         }
         Hello::Member { from, .. } | Hello::Relay { from, .. } if has_diverged => Err(format!(
-            "node {from} descends from another metadata recovery"
+            "the shard map of node {from} descends from another metadata recovery or an old disk"
         )),
         Hello::Member { from, .. } | Hello::Relay { from, .. } if shared.is_node_removed(*from) => {
             Err(format!("node {from} has been removed from the cluster"))

@@ -8,7 +8,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use liveshard_model::{ClusterId, ClusterVersion, MapVersion, NodeId, RecoveryHistory};
+use liveshard_model::{ClusterId, ClusterVersion, MapVersion, NodeId};
 use liveshard_runtime::{Executor, Runtime, Task};
 use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
@@ -24,6 +24,7 @@ use crate::{
     handshake::{Hello, Identity, OutdatedPeerError, open_connection},
     heartbeat::{Heartbeat, monitor_peer, send_heartbeat},
     inbound::Acceptor,
+    lineage::Lineage,
     outbound::OutboundConnection,
     peer::Peer,
     process_token::{FetchProcessToken, ProcessToken},
@@ -44,7 +45,7 @@ pub(crate) struct Shared {
     pub start_time: Instant,
     pub identity: OnceLock<Identity>,
     pub process_token: ProcessToken,
-    pub recovery_history: Mutex<RecoveryHistory>,
+    pub lineage: Mutex<Lineage>,
     pub handlers: Handlers,
     pub gauges: Mutex<Gauges>,
     pub lags: LagTable,
@@ -139,7 +140,7 @@ impl Transport {
             start_time: Instant::now(),
             identity: OnceLock::new(),
             process_token: ProcessToken(runtime.generate_random_u64()),
-            recovery_history: Mutex::default(),
+            lineage: Mutex::default(),
             handlers: Handlers::default(),
             gauges: Mutex::default(),
             lags: LagTable::default(),
@@ -251,7 +252,7 @@ impl Transport {
             .insert_handler(R::NAME, erase_request_handler(handler));
     }
 
-    /// Registers a join handler for callers whose recovery history diverges from that of this node.
+    /// Registers a join handler for callers whose [`Lineage`] diverges from that of this node.
     /// They reach no other handler.
     pub fn register_diverged_handler<R: Rpc, F>(
         &self,
@@ -478,8 +479,8 @@ impl Transport {
     }
 
     /// Applies to later handshakes; see `register_diverged_handler`.
-    pub fn set_recovery_history(&self, history: &RecoveryHistory) {
-        self.0.recovery_history.lock().clone_from(history);
+    pub fn set_lineage(&self, lineage: Lineage) {
+        *self.0.lineage.lock() = lineage;
     }
 
     pub fn set_cpu_permille(&self, cpu_permille: u16) {

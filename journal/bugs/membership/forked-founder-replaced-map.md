@@ -37,12 +37,15 @@ has admitted every member. Voters probe each peer once after a reconnection, sin
 
 The first fix checked only fetches, pushes and the existing probes. Its simulator test never had equal versions; a run on processes did, by chance.
 
-## Remainder
+## A fork with nodes of its own
 
-The rule needs an id that the fork lacks. It misses a fork that has admitted as many nodes of its own.
+That rule needs an id that the fork lacks, so it missed a fork that had admitted as many nodes. In the simulator, the intact peers then stopped serving.
+Both maps give those ids to different nodes, which their random join tokens show. A hello now carries the tokens of its sender and of the 64 lowest ids.
+After a mismatch, the two sides are different clusters, as after two metadata recoveries: they exchange no map, and report the conflict. Neither side rejoins,
+because both may have acknowledged writes. A check of received snapshots alone was rejected, since commands carry no token.
 
 ## Test
 
 `forked_founder_rejoins_whatever_its_map_version` in `testing/fault-tests/tests/recovery/forked_logs.rs`. It fails without the detection, and without
 the move of `deletion-version`. It passes without the probe after a reconnection, which only the run on processes needed, and without the
-check after the update of a probe.
+check after the update of a probe. `fork_with_nodes_of_its_own_and_its_cluster_keep_their_maps` fails without the tokens.

@@ -1,7 +1,7 @@
 //! An only metadata voter commits on an old disk, so that map versions have two contents.
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
-use liveshard_model::{MapVersion, Service};
+use liveshard_model::{Filter, MapVersion, Service};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -83,20 +83,13 @@ fn voter_that_has_reused_a_collection_id_gives_up_its_node_id() {
     }
 }
 
-/// The founder runs `fork_map` alone, on a disk from before its peers. The second argument is their map version.
-async fn check_founder_rejoin(
-    simulation: Simulation,
-    has_bootstrap: bool,
-    fork_map: impl AsyncFnOnce(&Host, MapVersion),
-) {
-    let cluster = TestCluster::start(&simulation, 1).await;
+/// Returns a cluster of three whose host 0, the founder, runs isolated on a disk from before its peers.
+async fn roll_back_founder(simulation: &Simulation, has_bootstrap: bool) -> TestCluster {
+    let cluster = TestCluster::start(simulation, 1).await;
     load_collection(&cluster, 1).await;
     let founder = cluster.get_host(0);
     sleep(GUARANTEE_TIMEOUT).await;
-    let (node_id, image) = (
-        founder.get_node_id(),
-        founder.machine.get_disk().save_image(),
-    );
+    let image = founder.machine.get_disk().save_image();
     (0..2).for_each(|_| cluster.add_host().restart_process());
     unknown_voters::replicate_collection(&cluster).await;
     cluster.wait_for_convergence().await;
@@ -104,8 +97,6 @@ async fn check_founder_rejoin(
     for index in 0..3 {
         set_throttle(&cluster.get_host(1), (1 << 29) + index).await;
     }
-    let list_peer_ids = || [1, 2].map(|index| cluster.get_host(index).get_node_id());
-    let peer_ids = list_peer_ids();
 
     simulation.get_network().isolate_nodes([&founder.machine]);
     founder.update_options(|options| {
@@ -114,6 +105,28 @@ async fn check_founder_rejoin(
     });
     reboot_from_image(&founder, &image);
     wait_until(RECOVERY_TIMEOUT, || founder.is_ready()).await;
+    cluster
+}
+
+/// Raises the map version of `host` to at least `version`.
+async fn raise_map_version(host: &Host, version: u64) {
+    while let MapVersion(current_version) = host.load_map().unwrap().version
+        && current_version < version
+    {
+        set_throttle(host, (1 << 30) + current_version).await;
+    }
+}
+
+/// The founder runs `fork_map` alone. The second argument is the map version of its peers.
+async fn check_founder_rejoin(
+    simulation: Simulation,
+    has_bootstrap: bool,
+    fork_map: impl AsyncFnOnce(&Host, MapVersion),
+) {
+    let cluster = roll_back_founder(&simulation, has_bootstrap).await;
+    let founder = cluster.get_host(0);
+    let list_peer_ids = || [1, 2].map(|index| cluster.get_host(index).get_node_id());
+    let (node_id, peer_ids) = (founder.get_node_id(), list_peer_ids());
     fork_map(&founder, cluster.get_host(1).load_map().unwrap().version).await;
     simulation.get_network().heal_partitions();
     wait_until(RECOVERY_TIMEOUT, || {
@@ -196,17 +209,47 @@ fn forked_founder_rejoins_whatever_its_map_version() {
     for extra_version_count in [-2, 0, 40, 300] {
         run_seeds(async |simulation| {
             check_founder_rejoin(simulation, false, async |founder, peer_version| {
-                while let MapVersion(version) = founder.load_map().unwrap().version
-                    && version < peer_version.0.saturating_add_signed(extra_version_count)
-                {
-                    set_throttle(founder, (1 << 30) + version).await;
-                }
+                let version = peer_version.0.saturating_add_signed(extra_version_count);
+                raise_map_version(founder, version).await;
                 if extra_version_count > 0 {
                     delete_collection(founder).await;
                     sleep(GUARANTEE_TIMEOUT).await;
                 }
             })
             .await;
+        });
+    }
+}
+
+#[test]
+fn fork_with_nodes_of_its_own_and_its_cluster_keep_their_maps() {
+    for (own_node_count, extra_version_count) in [(2, 0), (2, 40), (2, 300), (3, 40), (1, 40)] {
+        run_seeds(async |simulation| {
+            let cluster = roll_back_founder(&simulation, false).await;
+            let [founder, peers @ ..] = [0, 1, 2].map(|index| cluster.get_host(index));
+            let peer_ids = peers.each_ref().map(Host::get_node_id);
+            let own_hosts = Vec::from_iter((0..own_node_count).map(|_| cluster.add_host()));
+            let network = simulation.get_network();
+            network.heal_partitions();
+            network.isolate_nodes(peers.iter().map(|peer| &peer.machine));
+            for host in &own_hosts {
+                host.update_options(|options| options.cluster.join_addresses.truncate(1));
+                host.restart_process();
+            }
+            wait_until(RECOVERY_TIMEOUT, || own_hosts.iter().all(Host::is_ready)).await;
+            let peer_version = peers[0].load_map().unwrap().version;
+            raise_map_version(&founder, peer_version.0 + extra_version_count).await;
+            delete_collection(&founder).await;
+
+            network.heal_partitions();
+            sleep(RECOVERY_TIMEOUT).await;
+            assert_eq!(peers.each_ref().map(Host::get_node_id), peer_ids);
+            for peer in &peers {
+                let count =
+                    peer.run_request(async |node| node.count_points(NAME, Filter::default()).await);
+                assert_eq!(count.await.unwrap(), STATIC_POINT_COUNT);
+            }
+            assert!(!founder.is_ready() || founder.load_map() == peers[0].load_map());
         });
     }
 }
