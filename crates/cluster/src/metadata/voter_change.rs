@@ -47,18 +47,25 @@ async fn advance_stage(voter: &Voter, change: &VoterChange) {
 async fn run_stage(voter: &Voter, change: &VoterChange) -> Option<TransferEvent> {
     match change.stage {
         TransferStage::Running => {
-            match timeout(CATCH_UP_TIMEOUT, enter_joint_configuration(voter, change)).await {
-                Ok(result) => {
-                    let runtime = &voter.membership.runtime;
-                    runtime
-                        .pass_failpoint("cluster.complete_voter_change")
-                        .await;
-                    result.is_ok().then_some(TransferEvent::Complete)
-                }
-                Err(_) => Some(TransferEvent::Abort {
-                    reason: format!("The new voters did not catch up within {CATCH_UP_TIMEOUT:?}"),
-                }),
-            }
+            let mut maps = voter.membership.store.subscribe_received_map();
+            let removal = wait_for_map(&mut maps, |map| {
+                (change.added.iter()).any(|added| map.is_node_removed(added.node_id))
+            });
+            let entry = timeout(CATCH_UP_TIMEOUT, enter_joint_configuration(voter, change));
+            let reason = tokio::select! {
+                biased;
+                // Until the abort, the change can keep other lost voters from being removed.
+                _ = removal => "A new voter has been removed from the cluster".into(),
+                result = entry => match result {
+                    Ok(result) => {
+                        let runtime = &voter.membership.runtime;
+                        (runtime.pass_failpoint("cluster.complete_voter_change")).await;
+                        return result.is_ok().then_some(TransferEvent::Complete);
+                    }
+                    Err(_) => format!("The new voters did not catch up within {CATCH_UP_TIMEOUT:?}"),
+                },
+            };
+            Some(TransferEvent::Abort { reason })
         }
         TransferStage::Finishing { .. } => {
             let mut statuses = voter.group.subscribe_status();

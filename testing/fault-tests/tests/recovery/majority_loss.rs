@@ -505,6 +505,29 @@ fn metadata_is_recovered_from_a_joint_configuration_whose_new_voters_are_lost() 
     });
 }
 
+#[test]
+fn voter_change_aborts_once_its_new_voter_has_been_replaced() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let new_hosts = [cluster.add_host(), cluster.add_host()];
+        let fetches = (new_hosts.each_ref())
+            .map(|host| (host.machine.get_failpoints()).hold_failpoint("cluster.fetch_checkpoint"));
+        new_hosts.iter().for_each(Host::restart_process);
+        fetches[0].wait_for_hits(1).await;
+        let find_change_id = || Some(cluster.load_latest_map().metadata_group.change.as_ref()?.id);
+        let (change_id, node_id) = (find_change_id().unwrap(), new_hosts[0].get_node_id());
+
+        new_hosts[0].restart_with_empty_disk();
+        wait_until(RECOVERY_TIMEOUT, || {
+            cluster.load_latest_map().is_node_removed(node_id)
+        })
+        .await;
+        wait_until(GUARANTEE_TIMEOUT, || find_change_id() != Some(change_id)).await;
+        drop(fetches);
+        cluster.wait_for_convergence().await;
+    });
+}
+
 /// A known issue; see `journal/bugs/monitoring/status-named-no-working-remedy.md`.
 #[test]
 #[should_panic(expected = "the old voter has not aborted the voter change")]
