@@ -12,7 +12,7 @@ pub const REBOOT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Kills `dead` during an orderly reboot of `rebooted`, or else before its power loss. Needs five
-/// hosts without other faults, and leaves `dead` stopped.
+/// metadata voters without other faults, and leaves `dead` stopped.
 pub async fn check_reboot_beside_dead_host(
     workload: &Workload,
     rebooted: &Host,

@@ -46,7 +46,9 @@ impl Run {
     /// Runs after all other faults, on whatever restrictions and voters they have left.
     pub(super) async fn check_final_reboot(&self) {
         let shards = &self.cluster.get_collection(COLLECTION_NAME).shards;
-        if self.scenario.host_count < 5 || shards.iter().any(|shard| shard.replicas.len() < 3) {
+        // Two drained nodes of five leave three voters.
+        let voter_count = self.cluster.load_latest_map().metadata_group.voters.len();
+        if voter_count < 5 || shards.iter().any(|shard| shard.replicas.len() < 3) {
             return;
         }
         let (hosts, is_orderly) = (

@@ -22,6 +22,8 @@ impl Run {
         });
         join_all(faults).await;
         self.finish_step().await;
+        // Until then, the join of a process that has ended could still remove its predecessor.
+        self.unmounted_node_ids.borrow_mut().clear();
     }
 
     async fn start_without_disk(&self, host: &Host) {
@@ -32,7 +34,6 @@ impl Run {
         self.unmounted_node_ids.borrow_mut().insert(unmounted_id);
         host.restart_with_empty_disk();
         self.sleep_fault_duration().await;
-        self.unmounted_node_ids.borrow_mut().remove(&unmounted_id);
         tracing::info!(host = host.index, "starting with the disk");
         host.machine.cut_power();
         match host.find_node_id() {
