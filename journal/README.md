@@ -392,7 +392,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Review of the tests that changed with cluster version 4](bugs/tests/review-of-the-tests-for-cluster-version-4.md)
 - [The simulation destroyed a disk beside an unmounted one](bugs/tests/simulation-lost-two-disks.md)
 - [A step of the random simulation began while a drained node rejoined](bugs/tests/simulation-step-began-during-a-rejoin.md)
-- [Three simulation seeds end without service](bugs/tests/three-seeds-end-without-service.md)
+- [Three simulation seeds ended without service](bugs/tests/three-seeds-end-without-service.md)
 - [The test of a fall of recall became weaker](bugs/tests/weakened-recall-test.md)
 
 ## bugs/transfers
