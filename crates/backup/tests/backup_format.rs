@@ -10,11 +10,7 @@ use liveshard_storage::FileDescriptor;
 
 fn create_plan() -> BackupPlan {
     let tuning = Payload::from_object(&JsonObject::from_iter([("k".into(), 1.into())]));
-    let params = VectorParams {
-        dimension: 768,
-        distance: Distance::Dot,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(768, Distance::Dot);
     let schema = FieldSchema {
         field_type: FieldType::Geo,
         tuning: tuning.clone(),

@@ -137,11 +137,7 @@ async fn measure_collection(options: &Options, collection: &Collection) {
     let (vector_count, dimension) = (collection.vector_count, options.dimension);
     let queries = collection.generate_vectors(vector_count..vector_count + options.query_count);
     let expected_ids = collection.find_neighbors(&queries);
-    let params = VectorParams {
-        dimension,
-        distance: Distance::Cosine,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(dimension, Distance::Cosine);
     let codebook = train_codebook(collection.draw_sample(params), &TokioRunner).await;
     let encoded = map_in_parallel(vector_count, |ids| {
         ids.map(|id| codebook.encode_vector(&collection.generate_vector(id)))

@@ -86,15 +86,7 @@ mod tests {
     #[test]
     fn only_cosine_vectors_may_differ_by_rounding() {
         let are_equal = |distance, target_vector: Value| {
-            let schema = [(
-                String::new(),
-                VectorParams {
-                    dimension: 2,
-                    distance,
-                    sparse: None,
-                },
-            )]
-            .into();
+            let schema = [(String::new(), VectorParams::from_dense(2, distance))].into();
             let [source, target] = [json!([0.6, 0.8]), target_vector]
                 .map(|vector| from_value(json!({"id": 1, "vector": vector})).unwrap());
             are_points_equal(&schema, &source, &target)

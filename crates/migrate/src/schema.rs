@@ -64,11 +64,10 @@ pub fn parse_vector_schema(info: &Value) -> Result<VectorSchema> {
     (list_vectors(info).into_iter())
         .filter(|(_, params)| params["multivector_config"].is_null())
         .map(|(name, params)| {
-            let params = VectorParams {
-                dimension: Deserialize::deserialize(&params["size"])?,
-                distance: Deserialize::deserialize(&params["distance"])?,
-                sparse: None,
-            };
+            let params = VectorParams::from_dense(
+                Deserialize::deserialize(&params["size"])?,
+                Deserialize::deserialize(&params["distance"])?,
+            );
             Ok((name.to_owned(), params))
         })
         .chain(sparse_vectors)

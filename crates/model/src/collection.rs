@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JsonPath, Payload, SparseVector, Vector, VectorName, limits};
+use crate::{Datatype, JsonPath, Payload, SparseVector, Vector, VectorName, limits};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Distance {
@@ -28,6 +28,10 @@ pub struct VectorParams {
     pub distance: Distance,
     /// Since cluster version 4. Sparse vectors have the `dimension` 0 and the distance `Dot`.
     pub sparse: Option<SparseParams>,
+    /// Since cluster version 4. Sparse vectors have the default.
+    pub datatype: Datatype,
+    /// Since cluster version 4. A point has one or more vectors of `dimension`, scored by `max_sim`.
+    pub is_multi: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,28 +41,61 @@ pub struct SparseParams {
 }
 
 impl VectorParams {
+    /// Returns the parameters of `float32` vectors.
+    pub const fn from_dense(dimension: usize, distance: Distance) -> Self {
+        Self {
+            dimension,
+            distance,
+            sparse: None,
+            datatype: Datatype::Float32,
+            is_multi: false,
+        }
+    }
+
     pub const fn from_sparse(params: SparseParams) -> Self {
         Self {
-            dimension: 0,
-            distance: Distance::Dot,
             sparse: Some(params),
+            ..Self::from_dense(0, Distance::Dot)
         }
+    }
+
+    /// Whether each point has one dense vector. Only those have a fixed size, and a codebook.
+    pub fn is_single_dense(self) -> bool {
+        self.sparse.is_none() && !self.is_multi
     }
 
     /// Whether `vector` has this kind and dimension.
     pub fn is_vector_compatible(self, vector: &Vector) -> bool {
         match vector.as_sparse() {
             Some(_) => self.sparse.is_some(),
-            None => self.sparse.is_none() && vector.len() == self.dimension,
+            None => {
+                self.sparse.is_none()
+                    && vector.is_multi() == self.is_multi
+                    && vector.get_dimension() == self.dimension
+            }
         }
     }
 
-    /// The length of the longest possible record.
+    /// The length of the longest possible [`Vector`].
     pub fn get_max_word_count(self) -> usize {
         match self.sparse {
             Some(_) => SparseVector::count_words(limits::SPARSE_ELEMENT_COUNT.max),
+            None if self.is_multi => (self.dimension.saturating_mul(limits::MULTI_VECTOR_LEN.max))
+                .min(limits::MULTI_VECTOR_COMPONENT_COUNT.max),
             None => self.dimension,
         }
+    }
+
+    /// Whether a stored vector can have `byte_count` bytes.
+    pub fn is_record_len_valid(self, byte_count: usize) -> bool {
+        let component_bytes = self.datatype.get_component_bytes();
+        let word_count = byte_count / component_bytes;
+        byte_count.is_multiple_of(component_bytes)
+            && (1..=self.get_max_word_count()).contains(&word_count)
+            && match self.sparse {
+                Some(_) => word_count % 2 == 1,
+                None => word_count.is_multiple_of(self.dimension),
+            }
     }
 }
 

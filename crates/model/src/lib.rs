@@ -6,6 +6,7 @@
 mod cluster;
 mod cluster_version;
 mod collection;
+mod datatype;
 mod datetime;
 mod disk_space;
 mod error;
@@ -39,11 +40,13 @@ mod snapshot;
 mod tokenizer;
 mod validation;
 mod vector;
+mod vector_validation;
 mod yield_budget;
 
 pub use cluster::*;
 pub use cluster_version::*;
 pub use collection::*;
+pub use datatype::*;
 pub use datetime::*;
 pub use disk_space::*;
 pub use error::*;
@@ -69,4 +72,5 @@ pub use setting_text::*;
 pub use snapshot::*;
 pub use validation::*;
 pub use vector::*;
+pub use vector_validation::*;
 pub use yield_budget::YieldBudget;

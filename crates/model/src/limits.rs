@@ -37,6 +37,14 @@ pub const VECTOR_NAME_COUNT: Limit = Limit::new("the number of named vectors", 0
 pub const DIMENSION: Limit = Limit::new("the vector size", 1, 65_536);
 pub const SPARSE_ELEMENT_COUNT: Limit =
     Limit::new("the number of `indices` in a sparse vector", 0, 65_536);
+/// Bounds the cost of `max_sim` for one point, which is quadratic.
+pub const MULTI_VECTOR_LEN: Limit =
+    Limit::new("the number of vectors in a multi-vector", 1, 16_384);
+pub const MULTI_VECTOR_COMPONENT_COUNT: Limit = Limit::new(
+    "the total size of the vectors in a multi-vector",
+    1,
+    1 << 20,
+);
 /// Keeps every dot product and squared distance finite in `f32`. Cosine vectors are exempt.
 pub const MAX_VECTOR_NORM: f64 = 1e18;
 pub const SHARD_COUNT: Limit = Limit::new("shard_number", 1, 4_096);

@@ -147,14 +147,14 @@ impl CollectionConfig {
         // The examples of a recommendation are averaged as given, and only their mean is normalized.
         let is_averaged = matches!(request.target, QueryTarget::Recommend { .. });
         for input in request.target.iterate_inputs_mut() {
-            self.get_vector_params(&request.vector_name)?;
+            let params = self.get_vector_params(&request.vector_name)?;
             if let VectorInput::Vector(vector) = input {
                 let vector = if is_averaged {
                     &mut vector.clone()
                 } else {
                     vector
                 };
-                self.prepare_vector(&request.vector_name, vector, format_args!("the query"))?;
+                params.prepare_query_vector(&request.vector_name, vector)?;
             }
         }
         Ok(())

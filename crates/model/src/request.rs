@@ -111,6 +111,14 @@ pub enum VectorSelector {
 }
 
 impl VectorSelector {
+    pub fn is_selected(&self, name: &str) -> bool {
+        match self {
+            Self::None => false,
+            Self::All => true,
+            Self::Include(names) => names.iter().any(|other| other == name),
+        }
+    }
+
     pub fn remove_unselected_vectors(&self, record: &mut Record) {
         match (self, &mut record.vectors) {
             (Self::None, vectors) => *vectors = None,

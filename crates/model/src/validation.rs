@@ -36,6 +36,20 @@ impl AliasOperation {
     }
 }
 
+impl VectorParams {
+    pub fn validate_for_name(self, name: &str) -> Result<()> {
+        limits::VECTOR_NAME_BYTE_COUNT.check_value(name.len())?;
+        validate_path_segment("vector name", name)?;
+        match self.sparse {
+            None => limits::DIMENSION.check_value(self.dimension),
+            Some(sparse) if self == Self::from_sparse(sparse) => Ok(()),
+            Some(_) => Err(Error::InvalidInput(format!(
+                "sparse vector {name:?} must have the size 0 and the distance Dot, got {self:?}"
+            ))),
+        }
+    }
+}
+
 impl CreateCollection {
     pub fn validate(&self) -> Result<()> {
         limits::TUNING_BYTE_COUNT.check_value(self.tuning.as_bytes().len())?;
@@ -46,17 +60,7 @@ impl CreateCollection {
     pub fn validate_for_restore(&self) -> Result<()> {
         limits::VECTOR_NAME_COUNT.check_value(self.vectors.len())?;
         for (name, params) in &self.vectors {
-            limits::VECTOR_NAME_BYTE_COUNT.check_value(name.len())?;
-            validate_path_segment("vector name", name)?;
-            match params.sparse {
-                None => limits::DIMENSION.check_value(params.dimension)?,
-                Some(sparse) if *params == VectorParams::from_sparse(sparse) => {}
-                Some(_) => {
-                    return Err(Error::InvalidInput(format!(
-                        "sparse vector {name:?} must have the size 0 and the distance Dot, got {params:?}"
-                    )));
-                }
-            }
+            params.validate_for_name(name)?;
         }
         if let Some(shard_count) = self.shard_count {
             limits::SHARD_COUNT.check_value(shard_count as usize)?;
@@ -209,60 +213,12 @@ impl CollectionConfig {
         validate_write_size(points.len())?;
         for point in points {
             for (name, vector) in &mut point.vectors {
-                self.prepare_vector(name, vector, format_args!("point {}", point.id))?;
+                let params = self.get_vector_params(name)?;
+                params.prepare_vector(name, vector, format_args!("point {}", point.id))?;
             }
             validate_payload(&point.payload, limits::PAYLOAD_BYTE_COUNT)?;
         }
         filter.map_or(Ok(()), |filter| self.prepare_filter(filter))
-    }
-
-    /// `owner` names the point or the query in error messages.
-    pub fn prepare_vector(
-        &self,
-        name: &str,
-        vector: &mut Vector,
-        owner: std::fmt::Arguments<'_>,
-    ) -> Result<()> {
-        let params = self.get_vector_params(name)?;
-        if vector.as_sparse().is_some() != params.sparse.is_some() {
-            let [expected, actual] = match params.sparse {
-                Some(_) => ["sparse", "dense"],
-                None => ["dense", "sparse"],
-            };
-            return Err(Error::InvalidInput(format!(
-                "vector {name:?} of {owner} must be {expected}, got a {actual} vector"
-            )));
-        }
-        if !params.is_vector_compatible(vector) {
-            return Err(Error::InvalidInput(format!(
-                "Vector dimension error: expected dim: {}, got {} in vector {name:?} of {owner}",
-                params.dimension,
-                vector.len()
-            )));
-        }
-        let components = vector.as_sparse().map_or(&**vector, |sparse| sparse.values);
-        let norm = compute_norm(components);
-        if !norm.is_finite()
-            && let Some(index) = components
-                .iter()
-                .position(|component| !component.is_finite())
-        {
-            return Err(Error::InvalidInput(format!(
-                "component {index} of vector {name:?} of {owner} must be a finite float32, got {}",
-                components[index]
-            )));
-        }
-        if params.distance != Distance::Cosine {
-            if norm > limits::MAX_VECTOR_NORM {
-                return Err(Error::InvalidInput(format!(
-                    "the Euclidean norm of vector {name:?} of {owner} must be at most {:e}, got {norm:e}",
-                    limits::MAX_VECTOR_NORM
-                )));
-            }
-        } else if let Some(normalized) = normalize_vector(vector, norm) {
-            *vector = normalized;
-        }
-        Ok(())
     }
 
     fn validate_vector_names(&self, names: &[VectorName]) -> Result<()> {
@@ -282,32 +238,6 @@ impl CollectionConfig {
             PayloadSelector::None | PayloadSelector::All => Ok(()),
         }
     }
-}
-
-/// The square of a finite `f32` neither overflows nor underflows an `f64`. The independent sums
-/// allow vectorization.
-pub fn compute_norm(vector: &[f32]) -> f64 {
-    let mut sums = [0.0; 8];
-    for chunk in vector.chunks(sums.len()) {
-        for (sum, &component) in sums.iter_mut().zip(chunk) {
-            *sum += f64::from(component) * f64::from(component);
-        }
-    }
-    sums.iter().sum::<f64>().sqrt()
-}
-
-/// Returns the stored form of a Cosine vector with the Euclidean norm `norm`, or `None` if that is
-/// `vector` itself.
-pub fn normalize_vector(vector: &[f32], norm: f64) -> Option<Vector> {
-    // The tolerance makes normalization idempotent: a vector that is read and written back keeps
-    // its bits.
-    (norm != 0.0 && (norm - 1.0).abs() > f64::from(f32::EPSILON)).then(|| {
-        let scale = norm.recip();
-        vector
-            .iter()
-            .map(|&component| (f64::from(component) * scale) as f32)
-            .collect()
-    })
 }
 
 fn validate_replication_factor(factor: Option<u32>) -> Result<()> {

@@ -1,17 +1,26 @@
-//! Dense and sparse vectors. `format/vector.rs` has their stored layouts.
+//! Dense vectors, sparse vectors and multi-vectors. `format/vector.rs` has their stored layouts.
 
-use std::{iter, ops::Deref, sync::Arc};
+use std::{iter, ops::Deref, slice::Chunks, sync::Arc};
 
-use crate::{Error, Result, limits};
+use crate::{Datatype, Error, Result, VectorParams, limits};
 
 /// A vector that is cheap to clone.
 ///
-/// It dereferences to the 32-bit words of its record, so code that only measures or copies vectors
-/// handles both kinds. Those are the components of a dense vector, or the layout of [`SparseVector`].
+/// It dereferences to 32-bit words, so code that only measures or copies vectors handles all kinds.
+/// Those are the components of a dense vector or of the concatenated members of a multi-vector, or
+/// the layout of [`SparseVector`].
 #[derive(Clone, Debug)]
 pub struct Vector {
     words: Arc<[f32]>,
-    is_sparse: bool,
+    shape: Shape,
+}
+
+/// A `Datatype` represents all components exactly, and determines their encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shape {
+    Dense(Datatype),
+    Sparse,
+    Multi { datatype: Datatype, dimension: u32 },
 }
 
 /// A view of the words `[len, indexes.., values..]`. The indexes ascend strictly.
@@ -74,23 +83,97 @@ impl Vector {
         let words = (iter::once(elements.len() as u32).chain(indexes))
             .map(f32::from_bits)
             .chain(elements.iter().map(|(_, value)| *value));
-        Self::from_words(words.collect(), true)
+        Self::from_shape(words.collect(), Shape::Sparse)
     }
 
-    /// `words` must be the record of a vector of that kind.
-    pub fn from_words(words: Arc<[f32]>, is_sparse: bool) -> Self {
-        Self { words, is_sparse }
+    /// Splits `components` into the `member_count` members of a client's multi-vector.
+    pub fn from_multi(components: Vec<f32>, member_count: usize) -> Result<Self> {
+        limits::MULTI_VECTOR_LEN.check_value(member_count)?;
+        limits::MULTI_VECTOR_COMPONENT_COUNT.check_value(components.len())?;
+        if !components.len().is_multiple_of(member_count) {
+            return Err(Error::OutOfRange(format!(
+                "the total size of a multi-vector must be a multiple of its {member_count} vectors, got {}",
+                components.len()
+            )));
+        }
+        let shape = Shape::Multi {
+            datatype: Datatype::Float32,
+            dimension: (components.len() / member_count) as u32,
+        };
+        Ok(Self::from_shape(components.into(), shape))
+    }
+
+    /// Concatenates the members of a client's multi-vector.
+    pub fn from_members(members: &[impl AsRef<[f32]>]) -> Result<Self> {
+        let members = Vec::from_iter(members.iter().map(AsRef::as_ref));
+        (members.iter()).try_for_each(|member| check_member(members[0].len(), member.len()))?;
+        Self::from_multi(members.concat(), members.len())
+    }
+
+    /// `words` must have the layout of `params`, and values that its datatype represents exactly.
+    pub fn from_words(words: Arc<[f32]>, params: VectorParams) -> Self {
+        let shape = match params.sparse {
+            Some(_) => Shape::Sparse,
+            None if params.is_multi => Shape::Multi {
+                datatype: params.datatype,
+                dimension: params.dimension as u32,
+            },
+            None => Shape::Dense(params.datatype),
+        };
+        Self::from_shape(words, shape)
+    }
+
+    pub(crate) fn from_shape(words: Arc<[f32]>, shape: Shape) -> Self {
+        Self { words, shape }
+    }
+
+    pub(crate) fn get_shape(&self) -> Shape {
+        self.shape
     }
 
     pub fn as_sparse(&self) -> Option<SparseVector<'_>> {
-        (self.is_sparse).then(|| SparseVector::from_words(&self.words))
+        (self.shape == Shape::Sparse).then(|| SparseVector::from_words(&self.words))
+    }
+
+    pub fn is_multi(&self) -> bool {
+        matches!(self.shape, Shape::Multi { .. })
+    }
+
+    /// The length of a dense vector, or of each member of a multi-vector.
+    pub fn get_dimension(&self) -> usize {
+        match self.shape {
+            Shape::Multi { dimension, .. } => dimension as usize,
+            Shape::Dense(_) | Shape::Sparse => self.words.len(),
+        }
+    }
+
+    /// A dense vector is its own only member. The vector must not be sparse.
+    pub fn iterate_members(&self) -> Chunks<'_, f32> {
+        self.words.chunks(self.get_dimension().max(1))
     }
 }
 
-/// The bits of an index can be those of a NaN, so the words of sparse vectors are not compared.
+/// Validates the length of a member of a client's multi-vector, whose first member has `first_len`.
+pub fn check_member(first_len: usize, len: usize) -> Result<()> {
+    match len {
+        0 => Err(Error::OutOfRange(
+            "in a multi-vector, all vectors must be non-empty".into(),
+        )),
+        _ if len != first_len => Err(Error::OutOfRange(format!(
+            "in a multi-vector, all vectors must have the same dimension, found vector with dimension {len} after {first_len}"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Ignores the datatype. The bits of an index can be those of a NaN, so the words of sparse vectors
+/// are not compared.
 impl PartialEq for Vector {
     fn eq(&self, other: &Self) -> bool {
-        self.as_sparse() == other.as_sparse() && (self.is_sparse || self.words == other.words)
+        let get_layout = |vector: &Self| (vector.is_multi(), vector.get_dimension());
+        get_layout(self) == get_layout(other)
+            && self.as_sparse() == other.as_sparse()
+            && (self.shape == Shape::Sparse || self.words == other.words)
     }
 }
 
@@ -104,18 +187,21 @@ impl Deref for Vector {
 
 impl From<Vec<f32>> for Vector {
     fn from(components: Vec<f32>) -> Self {
-        Self::from_words(components.into(), false)
+        Self::from_shape(components.into(), Shape::Dense(Datatype::Float32))
     }
 }
 
 impl From<&[f32]> for Vector {
     fn from(components: &[f32]) -> Self {
-        Self::from_words(components.into(), false)
+        Self::from_shape(components.into(), Shape::Dense(Datatype::Float32))
     }
 }
 
 impl FromIterator<f32> for Vector {
     fn from_iter<I: IntoIterator<Item = f32>>(components: I) -> Self {
-        Self::from_words(components.into_iter().collect(), false)
+        Self::from_shape(
+            components.into_iter().collect(),
+            Shape::Dense(Datatype::Float32),
+        )
     }
 }

@@ -5,15 +5,7 @@ use serde_json::json;
 
 fn create_config(distance: Distance) -> CollectionConfig {
     CollectionConfig {
-        vectors: [(
-            String::new(),
-            VectorParams {
-                dimension: 2,
-                distance,
-                sparse: None,
-            },
-        )]
-        .into(),
+        vectors: [(String::new(), VectorParams::from_dense(2, distance))].into(),
         shard_count: 1,
         replication_factor: 1,
         payload_schema: PayloadSchema::new(),
@@ -157,11 +149,7 @@ fn invalid_collections_name_the_limit() {
         CreateCollection {
             vectors: [(
                 String::new(),
-                VectorParams {
-                    dimension,
-                    distance: Distance::Dot,
-                    sparse: None,
-                },
+                VectorParams::from_dense(dimension, Distance::Dot),
             )]
             .into(),
             shard_count: Some(shard_count),

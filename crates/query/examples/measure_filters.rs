@@ -26,11 +26,7 @@ use serde_json::json;
 
 const POINT_COUNT: u64 = 1_000_000;
 const QUERY_COUNT: u64 = 1_000;
-const PARAMS: VectorParams = VectorParams {
-    dimension: 384,
-    distance: Distance::Cosine,
-    sparse: None,
-};
+const PARAMS: VectorParams = VectorParams::from_dense(384, Distance::Cosine);
 
 #[derive(Parser)]
 struct Options {

@@ -8,12 +8,12 @@ use liveshard_model::{
     NamedVectors, PayloadSelector, PointId, Projection, Record, Result, VectorSelector,
     limits::{RESULT_BYTE_COUNT, ResultSize, estimate_record_overhead},
 };
-use liveshard_payload_index::RowSource;
 use liveshard_runtime::request_scope::{announce_cost, reserve_memory, reserve_temporary_memory};
+use liveshard_storage::VectorColumn;
 
 use crate::{
     Views,
-    batch_reader::{Batches, get_payload_len, read_payloads, read_vectors},
+    batch_reader::{Batches, get_payload_len, read_payloads},
 };
 
 /// Bounds the id lookups between two yields.
@@ -68,32 +68,22 @@ pub(crate) async fn read_records(
     candidates: &[Candidate],
     projection: &Projection,
 ) -> Result<Vec<Record>> {
-    let mut vector_names = Vec::new();
-    let (mut dense_byte_count, mut sparse_names) = (0, Vec::new());
-    for column in views
-        .iter()
-        .take(1)
-        .flat_map(|view| view.iterate_vector_columns())
-    {
-        let is_selected = match &projection.vectors {
-            VectorSelector::None => false,
-            VectorSelector::All => true,
-            VectorSelector::Include(names) => names.iter().any(|name| name == column.get_name()),
-        };
-        if is_selected {
-            vector_names.push(column.get_name());
-            dense_byte_count += column.get_params().dimension * size_of::<f32>();
-            sparse_names.extend(column.get_params().sparse.map(|_| column.get_name()));
-        }
+    // During a change of the vector names, the shards have different columns.
+    let iterate_columns = |shard_index: usize| {
+        let columns = views[shard_index].iterate_vector_columns();
+        columns.filter(|column| projection.vectors.is_selected(column.get_name()))
+    };
+    let has_vectors = projection.vectors != VectorSelector::None;
+    let mut vector_names = BTreeSet::new();
+    for candidate in candidates.iter().filter(|_| has_vectors) {
+        vector_names.extend(iterate_columns(candidate.shard_index).map(VectorColumn::get_name));
     }
     let has_payload = projection.payload != PayloadSelector::None;
-    let get_vector_bytes = |Candidate { shard_index, row }| {
-        let columns =
-            (sparse_names.iter()).flat_map(|name| views[shard_index].get_vector_column(name));
-        dense_byte_count
-            + columns
-                .map(|column| column.get_vector_bytes(row))
-                .sum::<usize>()
+    let get_vector_bytes = |Candidate { shard_index, row }| match has_vectors {
+        true => iterate_columns(shard_index)
+            .map(|column| column.get_vector_bytes(row))
+            .sum(),
+        false => 0,
     };
     let get_byte_count = |candidate| {
         get_vector_bytes(candidate)
@@ -132,7 +122,7 @@ pub(crate) async fn read_records(
             version: views[shard_index].get_version(row),
             payload: None,
             order_value: None,
-            vectors: (projection.vectors != VectorSelector::None).then(NamedVectors::new),
+            vectors: has_vectors.then(NamedVectors::new),
         }));
         let records = &mut records[batch_offset..];
         if has_payload {
@@ -167,24 +157,15 @@ async fn attach_vectors(
     batch: &[Candidate],
     records: &mut [Record],
 ) -> Result<()> {
-    let (batch, records): (Vec<Candidate>, Vec<_>) = batch
-        .iter()
-        .zip_eq(records)
-        .filter(|(candidate, _)| {
-            views[candidate.shard_index]
-                .get_vector_rows(name)
-                .is_some_and(|rows| rows.contains(candidate.row))
-        })
-        .unzip();
-    let vectors = read_vectors(views, name, &batch).await?;
-    let column = views[0]
-        .get_vector_column(name)
-        .expect("all shards have one schema");
+    let find_column = |(candidate, record): (&Candidate, _)| {
+        let column = views[candidate.shard_index].get_vector_column(name)?;
+        (column.get_rows().contains(candidate.row)).then_some(((column, candidate.row), record))
+    };
+    let (rows, records): (Vec<_>, Vec<&mut Record>) =
+        batch.iter().zip_eq(records).filter_map(find_column).unzip();
+    let vectors = VectorColumn::copy_vectors(rows).await?;
     for (record, vector) in records.into_iter().zip_eq(vectors) {
-        record
-            .vectors
-            .get_or_insert_default()
-            .insert(name.to_owned(), column.copy_vector(&vector));
+        (record.vectors.get_or_insert_default()).insert(name.to_owned(), vector);
     }
     Ok(())
 }

@@ -126,11 +126,8 @@ pub(crate) async fn execute_queries(
             QueryTarget::Recommend { positive, negative } => {
                 let mut vector = combine_examples(positive, negative);
                 let config = &resolved.collection.config;
-                config.prepare_vector(
-                    &request.vector_name,
-                    &mut vector,
-                    format_args!("the query"),
-                )?;
+                let params = config.get_vector_params(&request.vector_name)?;
+                params.prepare_query_vector(&request.vector_name, &mut vector)?;
                 vector
             }
             QueryTarget::Examples(examples) => {

@@ -36,11 +36,7 @@ async fn main() -> Result<()> {
             .context("usage: measure_costs POINT_COUNT DIMENSION")
     };
     let point_count: u64 = get_argument(1)?.parse()?;
-    let params = VectorParams {
-        dimension: get_argument(2)?.parse()?,
-        distance: Distance::Dot,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(get_argument(2)?.parse()?, Distance::Dot);
     let data_directory = tempfile::tempdir()?;
     let context = StorageContext::open(
         Runtime::from_host(data_directory.path())?,

@@ -33,6 +33,7 @@ fn estimate_column_bytes(column: &VectorColumn) -> u64 {
     }
     let row_count = column.rows.len() as u64;
     let code_bytes = match row_count.checked_sub(segment_row_count) {
+        Some(_) if column.get_params().is_multi => 0,
         Some(other_row_count) => {
             let dimension = column.get_params().dimension as u64;
             segment_bytes + other_row_count * (MIN_CODE_BYTES + dimension / 4)

@@ -133,7 +133,12 @@ impl State {
                 column.get_name() == name && column.get_params().is_vector_compatible(&write.vector)
             });
             let column_index = column_index.expect("a logged vector matches the schema");
-            self.append_record(column_index + 1, row, bytemuck::cast_slice(&write.vector));
+            let datatype = self.view.columns[column_index].get_params().datatype;
+            self.append_record(
+                column_index + 1,
+                row,
+                &datatype.encode_components(&write.vector),
+            );
             let column = self.get_view_mut().get_column_mut(column_index);
             column.rows.insert(row);
             if let Some((codebook_hash, encoded)) = write.encoding {

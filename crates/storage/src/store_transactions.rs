@@ -12,7 +12,7 @@ use liveshard_rows::Row;
 use liveshard_runtime::{Backoff, Pool};
 
 use crate::{
-    ReplicaStore, ShardWrite, VectorWrite, View, WriteOutcome,
+    ReplicaStore, ShardWrite, VectorColumn, VectorWrite, View, WriteOutcome,
     field_updates::PARSED_SIZE_FACTOR,
     store_writes::{JOB_COST_NS, MIN_MEASURED_PAYLOAD_BYTES, StepSize, estimate_parsing_bytes},
     transaction::{Failure, Mutation, PointProgress, StagedMutation, Transaction},
@@ -211,7 +211,7 @@ impl ReplicaStore {
             if estimate.writes_vectors {
                 plan.writes_vectors = true;
                 plan.size.record_bytes +=
-                    view.estimate_vector_bytes(row) + estimate.written_sparse_bytes;
+                    view.estimate_vector_bytes(row) + estimate.written_variable_bytes;
             }
             // The payload between two operations is not measured before a filter parses it.
             let unmeasured_bytes = match transaction.has_filter && items.len() > 1 {
@@ -328,7 +328,9 @@ impl ReplicaStore {
         for &(column_index, row) in &staged.missing_vectors {
             let column = &view.columns[column_index];
             let write = VectorWrite {
-                vector: column.copy_vector(&column.read_vectors(&[row]).await?[0]),
+                vector: VectorColumn::copy_vectors(vec![(column, row)])
+                    .await?
+                    .remove(0),
                 encoding: None,
             };
             point.vectors.push((column.get_name().into(), write));

@@ -84,7 +84,7 @@ pub(crate) struct PointEstimate {
     pub cost_ns: usize,
     pub max_payload_bytes: usize,
     pub writes_vectors: bool,
-    pub written_sparse_bytes: usize,
+    pub written_variable_bytes: usize,
 }
 
 struct StagedPoint {
@@ -246,7 +246,7 @@ impl Transaction {
 
     /// `payload_bytes` is the size of the stored payload.
     pub fn estimate_point(&self, items: &[Item], mut payload_bytes: usize) -> PointEstimate {
-        let (mut writes_vectors, mut written_sparse_bytes) = (false, 0);
+        let (mut writes_vectors, mut written_variable_bytes) = (false, 0);
         let cost_ns = items.iter().fold(0usize, |cost_ns, item| {
             let Operation { write, pass_count } = &self.operations[item.position.0];
             let mut pass_count = *pass_count;
@@ -268,11 +268,11 @@ impl Transaction {
                 }
                 ShardWrite::Upsert(points) | ShardWrite::ConditionalUpsert { points, .. } => {
                     payload_bytes += points[item.position.1].payload.as_bytes().len();
-                    written_sparse_bytes += points[item.position.1].count_sparse_bytes();
+                    written_variable_bytes += points[item.position.1].count_variable_bytes();
                     writes_vectors = true;
                 }
                 ShardWrite::UpdateVectors { points, .. } => {
-                    written_sparse_bytes += points[item.position.1].count_sparse_bytes();
+                    written_variable_bytes += points[item.position.1].count_variable_bytes();
                     writes_vectors = true;
                 }
                 ShardWrite::Change {
@@ -288,7 +288,7 @@ impl Transaction {
             cost_ns,
             max_payload_bytes: payload_bytes,
             writes_vectors,
-            written_sparse_bytes,
+            written_variable_bytes,
         }
     }
 

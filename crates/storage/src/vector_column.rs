@@ -3,7 +3,7 @@
 use std::{iter, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{ContentHash, Result, Vector, VectorParams};
+use liveshard_model::{ContentHash, Datatype, Result, Vector, VectorParams};
 use liveshard_rows::{Row, RowSet};
 use rand::{SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
@@ -14,22 +14,29 @@ use crate::{
     sparse_postings::SparsePostings,
 };
 
-/// The words of a [`Vector`], in the memory of the memtable or of a read.
+/// The words of a [`Vector`] in its scoring form. For `float32`, they are in the memory of the
+/// memtable or of a read.
 #[derive(Clone, Debug)]
 pub struct StoredVector(Bytes);
 
 impl StoredVector {
-    fn from_record(record: Bytes) -> Self {
-        if record.as_ptr().cast::<f32>().is_aligned() {
-            return Self(record);
+    #[inline]
+    fn from_record(record: Bytes, params: &VectorParams) -> Self {
+        match params.datatype == Datatype::Float32 && record.as_ptr().cast::<f32>().is_aligned() {
+            true => Self(record),
+            false => Self::decode_record(&record, params),
         }
+    }
+
+    fn decode_record(record: &[u8], params: &VectorParams) -> Self {
         struct AlignedRecord(Vec<f32>);
         impl AsRef<[u8]> for AlignedRecord {
             fn as_ref(&self) -> &[u8] {
                 bytemuck::cast_slice(&self.0)
             }
         }
-        let components = bytemuck::pod_collect_to_vec::<u8, f32>(&record);
+        let mut components = params.datatype.decode_components(record);
+        params.normalize_for_scoring(&mut components);
         Self(Bytes::from_owner(AlignedRecord(components)))
     }
 }
@@ -83,18 +90,17 @@ impl VectorColumn {
         &self.rows
     }
 
-    /// The size of the vector of `row`, or 0 if it has none. It is found without I/O.
+    /// The size of the decoded vector of `row`, or 0 if it has none. It is found without I/O.
     pub fn get_vector_bytes(&self, row: Row) -> usize {
-        match self.params.sparse {
+        let word_count = match self.params.is_single_dense() {
             _ if !self.rows.contains(row) => 0,
-            None => self.params.dimension * size_of::<f32>(),
-            Some(_) => self.log.get_record_len(self.log.get_sequence(row)),
-        }
-    }
-
-    /// `words` must have been read from this column.
-    pub fn copy_vector(&self, words: &StoredVector) -> Vector {
-        Vector::from_words(words[..].into(), self.params.sparse.is_some())
+            true => self.params.dimension,
+            false => {
+                self.log.get_record_len(self.log.get_sequence(row))
+                    / self.params.datatype.get_component_bytes()
+            }
+        };
+        word_count * size_of::<f32>()
     }
 
     /// A counter that each written vector increments. Only its differences are meaningful.
@@ -122,6 +128,19 @@ impl VectorColumn {
     /// Like [`Self::read_vectors`], for rows of any columns.
     pub async fn read_scattered_vectors(rows: Vec<(&Self, Row)>) -> Result<Vec<StoredVector>> {
         Self::read_with_priority(rows, ReadPriority::Foreground).await
+    }
+
+    /// Like [`Self::read_scattered_vectors`], but returns the stored form, which clients see.
+    pub async fn copy_vectors(rows: Vec<(&Self, Row)>) -> Result<Vec<Vector>> {
+        let records = Self::read_records(&rows, ReadPriority::Foreground).await?;
+        let vectors = rows.iter().zip(records).map(|((column, _), record)| {
+            let words = match column.params.datatype {
+                Datatype::Float32 => StoredVector::from_record(record, &column.params)[..].into(),
+                datatype => datatype.decode_components(&record).into(),
+            };
+            Vector::from_words(words, column.params)
+        });
+        Ok(vectors.collect())
     }
 
     /// Like [`Self::read_vectors`], through `BulkIo`.
@@ -157,8 +176,15 @@ impl VectorColumn {
         rows: Vec<(&Self, Row)>,
         priority: ReadPriority,
     ) -> Result<Vec<StoredVector>> {
+        let records = Self::read_records(&rows, priority).await?;
+        let vectors = (records.into_iter().zip(&rows))
+            .map(|(record, (column, _))| StoredVector::from_record(record, &column.params));
+        Ok(vectors.collect())
+    }
+
+    async fn read_records(rows: &[(&Self, Row)], priority: ReadPriority) -> Result<Vec<Bytes>> {
         let mut log_rows = Vec::with_capacity(rows.len());
-        for (column, row) in rows {
+        for &(column, row) in rows {
             assert!(
                 column.rows.contains(row),
                 "row {row} has no vector {:?}",
@@ -166,8 +192,7 @@ impl VectorColumn {
             );
             log_rows.push((&column.log, row));
         }
-        let records = RecordLog::read_scattered_rows(&log_rows, priority).await?;
-        Ok(records.into_iter().map(StoredVector::from_record).collect())
+        RecordLog::read_scattered_rows(&log_rows, priority).await
     }
 
     /// The rows that are not indexed under the codebook `hash`.

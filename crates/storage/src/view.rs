@@ -99,11 +99,11 @@ impl View {
             .get_record_len(self.payloads.get_sequence(row))
     }
 
-    /// An upper bound of the size of a point's vectors, apart from sparse vectors that a write adds.
-    /// `row` is that of the stored point.
+    /// An upper bound of the size of a point's vectors, apart from the sparse vectors and
+    /// multi-vectors that a write adds. `row` is that of the stored point.
     pub fn estimate_vector_bytes(&self, row: Option<Row>) -> usize {
         let sizes = self.columns.iter().map(|column| match column.get_params() {
-            params if params.sparse.is_none() => params.dimension * size_of::<f32>(),
+            params if params.is_single_dense() => params.dimension * size_of::<f32>(),
             _ => row.map_or(0, |row| column.get_vector_bytes(row)),
         });
         sizes.sum()
@@ -134,7 +134,7 @@ impl View {
             vector_counts: self
                 .columns
                 .iter()
-                .filter(|column| column.get_params().sparse.is_none())
+                .filter(|column| column.get_params().is_single_dense())
                 .map(|column| (column.get_name().into(), column.rows.len() as u64))
                 .collect(),
             indexed_vector_count: (groups().map(|group| group.rows.len()))

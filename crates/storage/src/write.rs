@@ -93,10 +93,12 @@ pub struct PointWrite {
 }
 
 impl PointWrite {
-    pub(crate) fn count_sparse_bytes(&self) -> usize {
-        let vectors = self.vectors.iter().map(|(_, write)| &write.vector);
-        let sparse_vectors = vectors.filter(|vector| vector.as_sparse().is_some());
-        sparse_vectors.map(|vector| size_of_val(&**vector)).sum()
+    /// The size of the sparse vectors and multi-vectors, which the schema does not determine.
+    pub(crate) fn count_variable_bytes(&self) -> usize {
+        (self.vectors.iter().map(|(_, write)| &write.vector))
+            .filter(|vector| vector.as_sparse().is_some() || vector.is_multi())
+            .map(|vector| size_of_val(&**vector))
+            .sum()
     }
 }
 

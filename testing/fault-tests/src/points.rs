@@ -9,11 +9,7 @@ const UPDATE_ID_FIELD: &str = "update_id";
 const DIMENSION: usize = 8;
 
 pub fn create_collection_request(shard_count: u32, replication_factor: u32) -> CreateCollection {
-    let params = VectorParams {
-        dimension: DIMENSION,
-        distance: Distance::Euclid,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(DIMENSION, Distance::Euclid);
     CreateCollection {
         vectors: [(VectorName::new(), params)].into(),
         shard_count: Some(shard_count),

@@ -26,11 +26,7 @@ async fn start_cluster(simulation: &Simulation, distance: Distance) -> TestClust
 }
 
 async fn create_collection(cluster: TestCluster, distance: Distance) -> TestCluster {
-    let params = VectorParams {
-        dimension: DIMENSION,
-        distance,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(DIMENSION, distance);
     cluster
         .retry_request(|node| async move {
             let request = CreateCollection {
@@ -446,11 +442,7 @@ fn train_wide_codebook(params: VectorParams) -> Codebook {
 
 #[test]
 fn wide_codebook_requires_version_4_and_serves_searches_across_a_restart() {
-    let codebook = train_wide_codebook(VectorParams {
-        dimension: DIMENSION,
-        distance: Distance::Dot,
-        sparse: None,
-    });
+    let codebook = train_wide_codebook(VectorParams::from_dense(DIMENSION, Distance::Dot));
     assert!(codebook.get_list_count() > 68_000, "{codebook:?}");
     let content = codebook.to_bytes();
     run_simulation(1, async |simulation| {

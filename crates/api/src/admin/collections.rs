@@ -216,11 +216,7 @@ fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, Vec
             )));
         }
     };
-    let params = VectorParams {
-        dimension: config.size as usize,
-        distance,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(config.size as usize, distance);
     let tuning = VectorTuning {
         hnsw_config: config.hnsw_config,
         quantization: config.quantization_config.map(|config| vec![config]),

@@ -11,11 +11,7 @@ use crate::dataset::ClusterGenerator;
 use crate::support::{map_in_parallel, split_range};
 
 /// The codes and centroids have the size of those of 1536-dimensional vectors after their projection.
-pub const PARAMS: VectorParams = VectorParams {
-    dimension: 384,
-    distance: Distance::Cosine,
-    sparse: None,
-};
+pub const PARAMS: VectorParams = VectorParams::from_dense(384, Distance::Cosine);
 
 /// A filter matches the points whose value, from 0 to 999, is below its bound.
 pub const FILTER_BOUNDS: [u16; 5] = [1000, 350, 60, 10, 1];

@@ -262,11 +262,7 @@ mod tests {
 
     /// Clusters of long vectors.
     fn create_sample() -> TrainingSample {
-        let params = VectorParams {
-            dimension: 64,
-            distance: Distance::Dot,
-            sparse: None,
-        };
+        let params = VectorParams::from_dense(64, Distance::Dot);
         let mut random = ChaCha8Rng::seed_from_u64(1);
         let centers = Vec::from_iter((0..50 * 64).map(|_| random.random_range(-170.0..170.0)));
         let values = centers.iter().cycle().take(20_000 * 64);

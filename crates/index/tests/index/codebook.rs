@@ -150,11 +150,7 @@ fn training_is_due_after_large_size_changes() {
 
 #[test]
 fn sample_memory_is_bounded() {
-    let params = VectorParams {
-        dimension: 1536,
-        distance: Distance::Cosine,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(1536, Distance::Cosine);
     let sample = TrainingSample::new(params, 2_000_000_000, 1);
     assert!(sample.get_target_count() * params.dimension <= 1 << 30);
 }

@@ -42,11 +42,7 @@ impl Dataset {
         }
         let queries = vectors.split_off(vectors.len() - query_count);
         Self {
-            params: VectorParams {
-                dimension: vectors[0].len(),
-                distance,
-                sparse: None,
-            },
+            params: VectorParams::from_dense(vectors[0].len(), distance),
             vectors,
             queries,
         }

@@ -2,8 +2,8 @@
 
 use super::define_format;
 use crate::{
-    CollectionConfig, Distance, FieldSchema, FieldType, PayloadSchema, SparseParams, TextParams,
-    Tokenizer, TuningParams, UpdateCollection, VectorParams, VectorSchema,
+    CollectionConfig, Datatype, Distance, FieldSchema, FieldType, PayloadSchema, SparseParams,
+    TextParams, Tokenizer, TuningParams, UpdateCollection, VectorParams, VectorSchema,
 };
 
 define_format!(CollectionConfig {
@@ -24,6 +24,8 @@ define_format!(VectorParams {
     }
     tagged {
         sparse: Option<SparseParams>,
+        datatype: Datatype,
+        is_multi: bool,
     }
 });
 

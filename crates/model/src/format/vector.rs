@@ -12,7 +12,7 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use crate::{SparseVector, Vector};
+use crate::{Datatype, SparseVector, Vector, vector::Shape};
 
 /// Its length is no multiple of 4, so every earlier release refuses it.
 const KIND_MARKER: &[u8] = &[0];
@@ -27,6 +27,17 @@ const _: () = assert!(
 enum VectorKind<'a> {
     /// The little-endian words of a `SparseVector`.
     Sparse(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    /// The little-endian components.
+    Dense(
+        Datatype,
+        #[serde(serialize_with = "serialize_bytes")] &'a [u8],
+    ),
+    /// The dimension, and the little-endian components of all members.
+    Multi(
+        Datatype,
+        u32,
+        #[serde(serialize_with = "serialize_bytes")] &'a [u8],
+    ),
 }
 
 fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -35,31 +46,73 @@ fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
 
 impl Serialize for Vector {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let bytes = bytemuck::cast_slice(self);
-        match self.as_sparse() {
-            None => StoredVector::Float32(bytes),
-            Some(_) => StoredVector::Other(VectorKind::Sparse(bytes)),
+        let shape = self.get_shape();
+        let bytes = &*get_datatype(shape).encode_components(self);
+        match shape {
+            Shape::Dense(Datatype::Float32) => StoredVector::Float32(bytes),
+            Shape::Dense(datatype) => StoredVector::Other(VectorKind::Dense(datatype, bytes)),
+            Shape::Sparse => StoredVector::Other(VectorKind::Sparse(bytes)),
+            Shape::Multi {
+                datatype,
+                dimension,
+            } => StoredVector::Other(VectorKind::Multi(datatype, dimension, bytes)),
         }
         .serialize(serializer)
     }
 }
 
+fn get_datatype(shape: Shape) -> Datatype {
+    match shape {
+        Shape::Dense(datatype) | Shape::Multi { datatype, .. } => datatype,
+        Shape::Sparse => Datatype::Float32,
+    }
+}
+
 impl<'de> Deserialize<'de> for Vector {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (bytes, is_sparse) = match StoredVector::deserialize(deserializer)? {
-            StoredVector::Float32(bytes) => (bytes, false),
-            StoredVector::Other(VectorKind::Sparse(bytes)) => (bytes, true),
+        let (bytes, shape) = match StoredVector::deserialize(deserializer)? {
+            StoredVector::Float32(bytes) => (bytes, Shape::Dense(Datatype::Float32)),
+            StoredVector::Other(VectorKind::Sparse(bytes)) => (bytes, Shape::Sparse),
+            StoredVector::Other(VectorKind::Dense(datatype, bytes)) => {
+                (bytes, Shape::Dense(datatype))
+            }
+            StoredVector::Other(VectorKind::Multi(datatype, dimension, bytes)) => (
+                bytes,
+                Shape::Multi {
+                    datatype,
+                    dimension,
+                },
+            ),
         };
-        let (chunks, []) = bytes.as_chunks() else {
-            return Err(Error::invalid_length(bytes.len(), &"a multiple of 4"));
-        };
-        let words: Arc<[f32]> = chunks.iter().copied().map(f32::from_le_bytes).collect();
-        if is_sparse && SparseVector::parse_words(&words).is_none() {
-            return Err(Error::custom(
-                "expected a sparse vector with ascending indexes",
-            ));
+        let datatype = get_datatype(shape);
+        if !bytes.len().is_multiple_of(datatype.get_component_bytes()) {
+            return Err(Error::invalid_length(bytes.len(), &"whole components"));
         }
-        Ok(Self::from_words(words, is_sparse))
+        let words: Arc<[f32]> = match datatype {
+            // This allocates only once.
+            Datatype::Float32 => bytes
+                .as_chunks()
+                .0
+                .iter()
+                .copied()
+                .map(f32::from_le_bytes)
+                .collect(),
+            _ => datatype.decode_components(bytes).into(),
+        };
+        match shape {
+            Shape::Sparse if SparseVector::parse_words(&words).is_none() => Err(Error::custom(
+                "expected a sparse vector with ascending indexes",
+            )),
+            Shape::Multi { dimension, .. }
+                if words.is_empty() || !words.len().is_multiple_of(dimension as usize) =>
+            {
+                Err(Error::invalid_length(
+                    words.len(),
+                    &"a positive multiple of the dimension",
+                ))
+            }
+            _ => Ok(Self::from_shape(words, shape)),
+        }
     }
 }
 

@@ -56,11 +56,7 @@ impl Collection {
         let context = StorageContext::open(runtime.clone(), options)
             .await
             .unwrap();
-        let params = VectorParams {
-            dimension,
-            distance,
-            sparse: None,
-        };
+        let params = VectorParams::from_dense(dimension, distance);
         let schema = [(String::new(), params), ("image".into(), params)].into();
         let mut stores = Vec::new();
         for shard_index in 0..shard_count {
@@ -196,11 +192,7 @@ impl Collection {
 
     /// Leaves the stored vectors as they are indexed.
     pub async fn train_codebook(&mut self) {
-        let params = VectorParams {
-            dimension: self.dimension,
-            distance: self.distance,
-            sparse: None,
-        };
+        let params = VectorParams::from_dense(self.dimension, self.distance);
         let mut sample = TrainingSample::new(params, self.points.len() as u64, self.log_index);
         let vectors = self
             .points

@@ -12,11 +12,7 @@ fn create_codebook() -> Codebook {
     let create_vectors = |level| json!({"levels": [level], "steps": [0.5], "dimension": 3});
     let create_centroids =
         |level| json!({"vectors": create_vectors(level), "squared_norms": [1.5], "lengths": [2.5]});
-    let params = VectorParams {
-        dimension: 300,
-        distance: Distance::Dot,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(300, Distance::Dot);
     let tails = json!({"cosine_deviation": 4.0, "max_point_length": 5.0, "max_query_length": 6.0});
     convert_json(json!({
         "space": {

@@ -69,11 +69,8 @@ fn create_config() -> CollectionConfig {
         .into_iter()
         .chain([Tokenizer::Word, Tokenizer::Whitespace, Tokenizer::Prefix].map(create_text_type));
     let keys = (0..).map(|index| format!("a[{index}][]").parse().unwrap());
-    let vectors = [Cosine, Dot, Euclid, Manhattan].map(|distance| VectorParams {
-        dimension: 768,
-        distance,
-        sparse: None,
-    });
+    let vectors =
+        [Cosine, Dot, Euclid, Manhattan].map(|distance| VectorParams::from_dense(768, distance));
     CollectionConfig {
         vectors: ('a'..).map(String::from).zip(vectors).collect(),
         shard_count: 4,

@@ -253,11 +253,7 @@ fn validate_payload(record: Bytes) -> io::Result<()> {
 
 /// The loader has checked the length of `record`.
 fn validate_vector(record: &[u8], params: VectorParams) -> io::Result<()> {
-    let max_norm = match params.distance {
-        Distance::Cosine => MAX_COSINE_NORM,
-        _ => limits::MAX_VECTOR_NORM,
-    };
-    let words = Vec::from_iter(record.as_chunks().0.iter().copied().map(f32::from_ne_bytes));
+    let words = params.datatype.decode_components(record);
     let components = match params.sparse {
         None => Some(&words[..]),
         Some(_) => SparseVector::parse_words(&words).map(|vector| vector.values),
@@ -266,8 +262,13 @@ fn validate_vector(record: &[u8], params: VectorParams) -> io::Result<()> {
         components.is_some(),
         "sparse vectors with ascending indexes",
     )?;
+    let is_normalized = params.distance == Distance::Cosine && !params.is_normalized_for_scoring();
     check_invariant(
-        components.map(compute_norm) <= Some(max_norm),
+        match is_normalized {
+            true => (words.chunks(params.dimension))
+                .all(|member| compute_norm(member) <= MAX_COSINE_NORM),
+            false => components.map(compute_norm) <= Some(limits::MAX_VECTOR_NORM),
+        },
         "finite vectors within the norm limit of their distance",
     )
 }

@@ -190,11 +190,7 @@ mod tests {
         let file = FileDescriptor::from_content(b"content", 4);
         let codebook = FileDescriptor::from_content(b"codebook", 5);
         let path: JsonPath = "key".parse().unwrap();
-        let params = VectorParams {
-            dimension: 768,
-            distance: Distance::Dot,
-            sparse: None,
-        };
+        let params = VectorParams::from_dense(768, Distance::Dot);
         let log = LogEntry {
             files: vec![(file.hash, 3)],
             extents: vec![

@@ -109,17 +109,13 @@ pub(super) fn validate_view(view: &View) -> io::Result<()> {
     check_invariant(view.points.has_distinct_ids(), "distinct point ids")?;
     for column in &view.columns {
         let params = column.get_params();
-        let vector_bytes = params.dimension.saturating_mul(size_of::<f32>()) as u64;
         let mut lengths = column
             .log
             .files
             .iter()
             .flat_map(|file| file.iterate_record_lengths());
         check_invariant(
-            lengths.all(|length| match params.sparse {
-                None => length == vector_bytes,
-                Some(_) => length % 8 == 4 && length / 4 <= params.get_max_word_count() as u64,
-            }),
+            lengths.all(|length| params.is_record_len_valid(length as usize)),
             "vectors of the column's dimension",
         )?;
         for group in &column.groups {

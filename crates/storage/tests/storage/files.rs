@@ -98,11 +98,7 @@ fn held_checkpoint_can_be_copied_after_all_its_points_are_replaced() {
 
 #[test]
 fn checkpoint_after_replacing_one_percent_of_points_shares_most_bytes() {
-    let params = VectorParams {
-        dimension: 384,
-        distance: Distance::Dot,
-        sparse: None,
-    };
+    let params = VectorParams::from_dense(384, Distance::Dot);
     let (hash, codebook) = create_codebook(params, 0);
     run_simulation(2, async |simulation| {
         let options = StorageOptions {

@@ -13,11 +13,7 @@ use crate::{
 /// Models a shard of 50,000 points, with the point count and the thresholds divided by this.
 const SCALE_DIVISOR: u64 = 10;
 const POINT_COUNT: u64 = 50_000 / SCALE_DIVISOR;
-const PARAMS: VectorParams = VectorParams {
-    dimension: 256,
-    distance: Distance::Euclid,
-    sparse: None,
-};
+const PARAMS: VectorParams = VectorParams::from_dense(256, Distance::Euclid);
 
 /// Single increments exceed 10% once compaction starts. See `journal/decisions/backup-store.md`.
 #[test]

@@ -14,11 +14,7 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 pub const VECTOR_NAMES: [&str; 2] = ["", "image"];
-const PARAMS: VectorParams = VectorParams {
-    dimension: 16,
-    distance: Distance::Euclid,
-    sparse: None,
-};
+const PARAMS: VectorParams = VectorParams::from_dense(16, Distance::Euclid);
 
 pub static CODEBOOKS: LazyLock<[(ContentHash, Codebook); 2]> =
     LazyLock::new(|| [1, 2].map(|seed| create_codebook(PARAMS, seed)));

@@ -23,11 +23,7 @@ pub const DIRECTORY: &str = "replica";
 pub const POINT_COUNT: u64 = 60;
 /// Exceeds every delay of the background work.
 pub const MAINTENANCE_DURATION: Duration = Duration::from_secs(30);
-const PARAMS: VectorParams = VectorParams {
-    dimension: 4,
-    distance: Distance::Dot,
-    sparse: None,
-};
+const PARAMS: VectorParams = VectorParams::from_dense(4, Distance::Dot);
 
 pub struct Sample {
     pub manifest: Manifest,
