@@ -40,3 +40,10 @@ def reserve_collection_name(client: QdrantClient) -> Iterator[str]:
     name = f"products-{uuid.uuid4().hex}"
     yield name
     client.delete_collection(name)
+
+
+@pytest.fixture(name="local")
+def open_local_client() -> Iterator[QdrantClient]:
+    client = QdrantClient(":memory:")
+    yield client
+    client.close()

@@ -140,3 +140,10 @@ class MirroredCollection:
             assert actual_offset == offset
             if offset is None:
                 return actual_count.count
+
+
+def assert_hits_equal(actual: list[models.ScoredPoint], expected: list[models.ScoredPoint]) -> None:
+    assert [hit.id for hit in actual] == [hit.id for hit in expected]
+    assert [hit.score for hit in actual] == pytest.approx(
+        [hit.score for hit in expected], rel=1e-5, abs=1e-4
+    )

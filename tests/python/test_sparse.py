@@ -2,11 +2,10 @@
 
 import math
 import random
-from collections.abc import Iterator
 
 import pytest
 from qdrant_client import QdrantClient, models
-from reference import build_match_filter, expect_error
+from reference import assert_hits_equal, build_match_filter, expect_error
 
 POINT_COUNT = 600
 EXAMPLE_IDS = [1, 2]
@@ -49,18 +48,6 @@ def fill_collection(client: QdrantClient, name: str, shard_count: int) -> None:
     client.update_vectors(name, updates)
     client.delete_vectors(name, ["words"], list(range(0, POINT_COUNT, 13)))
     client.delete(name, list(range(5, POINT_COUNT, 17)))
-
-
-@pytest.fixture(name="local")
-def open_local_client() -> Iterator[QdrantClient]:
-    client = QdrantClient(":memory:")
-    yield client
-    client.close()
-
-
-def assert_hits_equal(actual: list[models.ScoredPoint], expected: list[models.ScoredPoint]) -> None:
-    assert [hit.id for hit in actual] == [hit.id for hit in expected]
-    assert [hit.score for hit in actual] == pytest.approx([hit.score for hit in expected], abs=1e-4)
 
 
 @pytest.mark.parametrize("shard_count", [1, 5])

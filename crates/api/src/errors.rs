@@ -10,7 +10,6 @@ pub const RETRY_AFTER_SECONDS: u32 = 1;
 /// A gRPC status message travels percent-encoded in a header, and clients limit headers to 8 KiB.
 const MAX_MESSAGE_BYTES: usize = 2048;
 
-pub const MULTI_VECTORS: &str = "multi-vectors";
 pub const INFERENCE: &str = "server-side inference of images and objects";
 pub const SHARD_KEYS: &str = "shard keys";
 pub const DISTANCE_MATRICES: &str = "distance matrices";

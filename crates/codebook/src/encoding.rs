@@ -44,10 +44,9 @@ fn encode_batch(codebooks: &Codebooks, points: Vec<Point>) -> Vec<PointWrite> {
     let mut points: Vec<_> = points.into_iter().map(PointWrite::from).collect();
     for (name, write) in points.iter_mut().flat_map(|point| &mut point.vectors) {
         write.encoding = codebooks.get(name).map(|codebook| {
-            (
-                codebook.get_hash(),
-                codebook.get_codebook().encode_vector(&write.vector),
-            )
+            let (hash, codebook) = (codebook.get_hash(), codebook.get_codebook());
+            let vector = codebook.get_params().to_scoring_form(&write.vector);
+            (hash, codebook.encode_vector(&vector))
         });
     }
     points

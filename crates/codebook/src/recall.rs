@@ -143,7 +143,13 @@ async fn measure_recall(
     let (mut missed_count, mut expected_count) = (0, 0);
     for vector in vectors.chunks(params.dimension).take(QUERY_COUNT) {
         let search_neighbors = async |effort, offset| -> CollectionResult<Vec<ScoredRecord>> {
-            let query = QueryTarget::Nearest(VectorInput::Vector(vector.to_vec().into()));
+            // A query is truncated to bytes before its normalization, which would leave zeros.
+            let scale = match params.is_normalized_for_scoring() {
+                true => f32::from(u8::MAX) / vector.iter().copied().fold(f32::EPSILON, f32::max),
+                false => 1.0,
+            };
+            let vector = vector.iter().map(|component| component * scale).collect();
+            let query = QueryTarget::Nearest(VectorInput::Vector(vector));
             let request = QueryRequest {
                 vector_name: vector_name.clone(),
                 effort,

@@ -27,7 +27,7 @@ mod training;
 pub use buffer::PostingBuffer;
 pub use codebook::Codebook;
 pub use encoding::EncodedVector;
-pub use kernels::{compute_score, normalize_vector};
+pub use kernels::{MultiQuery, compute_max_sim, compute_score, normalize_vector};
 pub use search::{
     AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, PointIdLookup, Postings,
     ProbePlan, ReleasedProbePlan, ScoreEstimate, ScoreScale, SearchScope, ShardPostings,

@@ -64,6 +64,13 @@ fn parse_vector(text: &str) -> serde_json::Result<Vector> {
         values: Vec<f32>,
     }
 
+    if text
+        .strip_prefix('[')
+        .is_some_and(|elements| elements.trim_start().starts_with('['))
+    {
+        let members: Vec<Vec<f32>> = serde_json::from_str(text)?;
+        return Vector::from_members(&members).map_err(serde::de::Error::custom);
+    }
     if text.starts_with('[') {
         return serde_json::from_str::<Vec<f32>>(text).map(Vector::from);
     }

@@ -2,7 +2,7 @@
 
 use std::iter::zip;
 
-use liveshard_model::{Distance, VectorSchema, compute_norm};
+use liveshard_model::{Datatype, Distance, VectorSchema, compute_norm};
 use serde_json::Value;
 
 use crate::collection::Point;
@@ -55,11 +55,16 @@ fn are_vectors_equal(schema: &VectorSchema, source: &Point, target: &Point) -> b
         return false;
     };
     source.keys().eq(target.keys())
-        && zip(&source, target.values()).all(|((name, source), target)| {
-            match schema.get(name).map(|params| params.distance) {
-                Some(Distance::Cosine) => is_normalized_form(source, target),
-                _ => source == target,
+        && zip(&source, target.values()).all(|((name, source), target)| match schema.get(name) {
+            Some(params) if params.datatype != Datatype::Float32 => {
+                params.compute_stored_components(source) == **target
             }
+            Some(params) if params.distance == Distance::Cosine => {
+                source.len() == target.len()
+                    && zip(source.iterate_members(), target.iterate_members())
+                        .all(|(source, target)| is_normalized_form(source, target))
+            }
+            _ => source == target,
         })
 }
 

@@ -11,7 +11,9 @@ use serde_json::{Value, json};
 
 use crate::{
     collection::Point,
-    schema::{list_entries, list_index_changes, list_vectors, parse_vector_schema},
+    schema::{
+        can_copy_vectors, list_entries, list_index_changes, list_vectors, parse_vector_schema,
+    },
 };
 
 /// Covers all but the points. `creation_request` matters only if `target_info` is `None`.
@@ -27,7 +29,7 @@ pub fn list_incompatibilities(
         let minimal_params = json!({"size": 1, "distance": "Dot"});
         let request = json!({"vectors": {name: minimal_params}});
         errors.add_result(&subject, check_collection_creation(&request));
-        // An existing target stores the values of any datatype as float32.
+        // An existing target stores the values in its own datatype.
         let is_copied = |(key, _): &(&str, _)| target_info.is_none() || *key != "datatype";
         for (_, params) in isolate_parameters(&minimal_params, params).filter(is_copied) {
             errors.add_result(
@@ -61,7 +63,7 @@ pub fn list_incompatibilities(
             );
             errors.add_new_error("parameters", check_collection_creation(creation_request));
         }
-        Some(target_vectors) if target_vectors != vectors => {
+        Some(target_vectors) if !can_copy_vectors(&vectors, &target_vectors) => {
             let message = format!("the target has {target_vectors:?}, expected {vectors:?}");
             errors.add_result("vectors", Err(message));
         }

@@ -3,7 +3,7 @@
 use std::num::Wrapping;
 
 use anyhow::Result;
-use liveshard_model::{Distance, VectorSchema, compute_norm, normalize_vector};
+use liveshard_model::VectorSchema;
 
 use crate::collection::Point;
 
@@ -26,11 +26,11 @@ pub fn predict_digest(schema: &VectorSchema, point: &Point) -> Result<Digest> {
     let payload = payload.as_object().filter(|object| !object.is_empty());
     let mut content = serde_json::to_vec(&(point.id, payload))?;
     for (name, vector) in point.parse_vectors()? {
-        let normalized = (schema.get(&name))
-            .filter(|params| params.distance == Distance::Cosine)
-            .and_then(|_| normalize_vector(&vector, compute_norm(&vector)));
+        let stored = (schema.get(&name))
+            .filter(|params| params.sparse.is_none())
+            .map(|params| params.compute_stored_components(&vector));
         serde_json::to_writer(&mut content, &name)?;
-        let components = normalized.as_deref().unwrap_or(&vector).iter();
+        let components = stored.as_deref().unwrap_or(&vector).iter();
         content.extend(components.flat_map(|component| component.to_le_bytes()));
     }
     let mut bytes = [0; 8];

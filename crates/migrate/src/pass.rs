@@ -157,7 +157,7 @@ impl Migration {
         let synchronizer = Arc::new(Synchronizer {
             source: SourceReader::new(source.clone(), &source_info, staleness.as_ref())?,
             target: (has_target || !options.dry_run).then(|| target.clone()),
-            schema: schema::parse_vector_schema(&source_info)?,
+            schema: schema::parse_vector_schema(target_info.as_ref().unwrap_or(&source_info))?,
             batch_size: options.batch_size,
             is_read_only: options.is_read_only(),
         });

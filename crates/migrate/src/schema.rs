@@ -1,11 +1,12 @@
 //! Converts and compares the parameters and payload indexes in collection descriptions.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::zip};
 
 use anyhow::Result;
 use itertools::Itertools;
+use liveshard_api::dry_run::describe_ignored_datatype;
 use liveshard_model::{
-    SparseParams, VectorParams, VectorSchema, limits::DEFAULT_REPLICATION_FACTOR,
+    Datatype, SparseParams, VectorParams, VectorSchema, limits::DEFAULT_REPLICATION_FACTOR,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -51,7 +52,6 @@ pub fn list_entries(object: &Value) -> impl Iterator<Item = (&str, &Value)> {
     (object.as_object().into_iter().flatten()).map(|(key, value)| (key.as_str(), value))
 }
 
-/// Omits multi-vectors.
 pub fn parse_vector_schema(info: &Value) -> Result<VectorSchema> {
     let sparse_vectors =
         list_entries(&info["config"]["params"]["sparse_vectors"]).map(|(name, params)| {
@@ -62,16 +62,49 @@ pub fn parse_vector_schema(info: &Value) -> Result<VectorSchema> {
             ))
         });
     (list_vectors(info).into_iter())
-        .filter(|(_, params)| params["multivector_config"].is_null())
         .map(|(name, params)| {
-            let params = VectorParams::from_dense(
-                Deserialize::deserialize(&params["size"])?,
-                Deserialize::deserialize(&params["distance"])?,
-            );
+            let params = VectorParams {
+                datatype: parse_datatype(info, name, params),
+                is_multi: !params["multivector_config"].is_null(),
+                ..VectorParams::from_dense(
+                    Deserialize::deserialize(&params["size"])?,
+                    Deserialize::deserialize(&params["distance"])?,
+                )
+            };
             Ok((name.to_owned(), params))
         })
         .chain(sparse_vectors)
         .collect()
+}
+
+/// Returns the datatype that is stored, which an earlier release of liveshard may have ignored.
+fn parse_datatype(info: &Value, name: &str, params: &Value) -> Datatype {
+    let mut warnings = info["warnings"].as_array().into_iter().flatten();
+    match params["datatype"].as_str() {
+        _ if warnings.any(|warning| warning["message"] == describe_ignored_datatype(name)) => {
+            Datatype::Float32
+        }
+        Some("float16") => Datatype::Float16,
+        Some("uint8") => Datatype::Uint8,
+        _ => Datatype::Float32,
+    }
+}
+
+/// Whether the vectors of `source` can be copied to `target`. That may round to `float16`, but must
+/// not truncate to `uint8`.
+pub fn can_copy_vectors(source: &VectorSchema, target: &VectorSchema) -> bool {
+    source.keys().eq(target.keys())
+        && zip(source.values(), target.values()).all(|(source, target)| {
+            let datatype = match target.datatype {
+                Datatype::Uint8 => source.datatype,
+                datatype => datatype,
+            };
+            *target
+                == VectorParams {
+                    datatype,
+                    ..*source
+                }
+        })
 }
 
 /// Returns each field whose payload index differs, with its `field_schema` in the source.

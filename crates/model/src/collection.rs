@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Datatype, JsonPath, Payload, SparseVector, Vector, VectorName, limits};
+use crate::{
+    ClusterVersion, Datatype, JsonPath, Payload, SparseVector, Vector, VectorName, limits,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Distance {
@@ -114,6 +116,17 @@ pub struct CreateCollection {
     /// Defaults to 3.
     pub replication_factor: Option<u32>,
     pub tuning: TuningParams,
+}
+
+impl CreateCollection {
+    /// Release 0.3.0 accepts `float16` and stores `float32`, which continues during an upgrade.
+    pub fn adapt_to_version(&mut self, cluster_version: ClusterVersion) {
+        for params in self.vectors.values_mut() {
+            if cluster_version < ClusterVersion::V4 && params.datatype == Datatype::Float16 {
+                params.datatype = Datatype::Float32;
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -108,6 +108,15 @@ pub struct Examples<V> {
 }
 
 impl<V> Examples<V> {
+    pub fn map_inputs<W>(&self, convert_input: impl Fn(&V) -> W) -> Examples<W> {
+        Examples {
+            scoring: self.scoring,
+            target: self.target.as_ref().map(&convert_input),
+            positive: self.positive.iter().map(&convert_input).collect(),
+            negative: self.negative.iter().map(&convert_input).collect(),
+        }
+    }
+
     pub fn iterate_inputs(&self) -> impl Iterator<Item = &V> {
         self.target
             .iter()

@@ -154,7 +154,7 @@ pub fn compute_norm(vector: &[f32]) -> f64 {
 
 /// Returns the stored form of a `float32` Cosine vector with the Euclidean norm `norm`, or `None` if
 /// that is `vector` itself.
-pub fn normalize_vector(vector: &[f32], norm: f64) -> Option<Vector> {
+fn normalize_vector(vector: &[f32], norm: f64) -> Option<Vector> {
     let scale = find_scale(norm)?;
     Some(
         vector

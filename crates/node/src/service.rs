@@ -66,10 +66,11 @@ impl Service for Node {
             .collect())
     }
 
-    async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()> {
+    async fn create_collection(&self, name: &str, mut request: CreateCollection) -> Result<()> {
         let (components, _permit) = self.admit_request()?;
         validate_name(name)?;
         request.validate()?;
+        request.adapt_to_version(components.cluster.load_map().cluster_version);
         components.cluster.create_collection(name, request).await
     }
 

@@ -142,9 +142,11 @@ impl<'a> Batches<'a> {
         // An ordinary search holds its vectors only for one disk read, and must not queue for them.
         if is_request_expensive() {
             let column = views[batch[0].shard_index].get_vector_column(name);
-            let dimension = column.map_or(0, |column| column.get_params().dimension);
-            self.buffer_memory =
-                reserve_buffer_memory(batch.len() * dimension * size_of::<f32>()).await?;
+            let byte_count = match column.filter(|column| column.get_params().is_single_dense()) {
+                Some(column) => batch.len() * column.get_vector_bytes(batch[0].row),
+                None => (batch.iter().map(|&row| get_vector_bytes(views, name, row))).sum(),
+            };
+            self.buffer_memory = reserve_buffer_memory(byte_count).await?;
         }
         read_vectors(views, name, batch).await
     }
@@ -181,6 +183,11 @@ pub(crate) fn iterate_all_rows(shard_rows: &[RowSet]) -> impl Iterator<Item = Ca
 
 pub(crate) fn get_payload_len(views: &Views, candidate: Candidate) -> usize {
     views[candidate.shard_index].get_payload_len(candidate.row)
+}
+
+pub(crate) fn get_vector_bytes(views: &Views, name: &str, candidate: Candidate) -> usize {
+    let column = views[candidate.shard_index].get_vector_column(name);
+    column.map_or(0, |column| column.get_vector_bytes(candidate.row))
 }
 
 /// Returns the payloads in the order of `batch`.

@@ -6,25 +6,24 @@ use std::{
     sync::Arc,
 };
 
-use liveshard_index::compute_score;
 use liveshard_model::{
     Condition, Distance, ExampleScoring, Examples, Filter, PointId, Projection, Result,
     ScoredRecord, SearchEffort, Vector, VectorName, compute_norm, limits::MAX_VECTOR_NORM,
 };
 use liveshard_runtime::{
     Runtime,
-    request_scope::{announce_cost, reserve_temporary_memory},
+    request_scope::{announce_cost, check_cancellation, reserve_temporary_memory},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     SearchRequest, Views,
-    batch_reader::{Batches, iterate_all_rows},
+    batch_reader::{Batches, get_vector_bytes, iterate_all_rows},
     compare_ranks,
-    mmr::convert_to_similarity,
     retrieve::read_records,
     search::{RANK_BYTES, find_lowest_ids, rank_points},
     selection::Selection,
+    similarity::{Scorer, convert_to_similarity},
 };
 
 /// Up to this many matching points in the searched views are all scored.
@@ -73,7 +72,10 @@ pub async fn search_by_examples(
         .push(Condition::HasVector(request.vector_name.clone()));
     let selection = Selection::new(runtime, views, filter).await?;
     let match_count = selection.estimate.possible_count;
-    if request.effort != SearchEffort::Exact && match_count > MAX_SCANNED_POINT_COUNT {
+    // Multi-vectors have no index.
+    let is_exact = request.effort == SearchEffort::Exact
+        || request.examples.iterate_inputs().any(Vector::is_multi);
+    if !is_exact && match_count > MAX_SCANNED_POINT_COUNT {
         let max_count = MAX_CANDIDATE_COUNT.min((MAX_CANDIDATE_FRACTION * match_count) as usize);
         let hits = match (request.examples.scoring, &request.examples.target) {
             (ExampleScoring::Pairs, None) => {
@@ -164,12 +166,31 @@ async fn score_matches(
         best.sort_unstable_by(|left, right| compare_ranks(Distance::Dot, left.0, right.0));
         best.truncate(request.limit);
     };
-    while let Some(batch) = batches.take_batch(|_| compared_byte_count).await {
+    let scorer_bytes = request
+        .examples
+        .iterate_inputs()
+        .map(Scorer::count_bytes)
+        .sum();
+    let _scorers = reserve_temporary_memory(scorer_bytes).await?;
+    let scorers =
+        Arc::new((request.examples).map_inputs(|vector| Scorer::new(request.distance, vector)));
+    let component_cost_ns: f64 = scorers.iterate_inputs().map(Scorer::estimate_cost_ns).sum();
+    let example_count = scorers.iterate_inputs().count();
+    let get_byte_count = |row| example_count * get_vector_bytes(views, &request.vector_name, row);
+    while let Some(batch) = batches.take_batch(get_byte_count).await {
         let vectors = batches
             .read_vectors_for_scoring(views, &request.vector_name, &batch)
             .await?;
-        for (candidate, vector) in batch.into_iter().zip(vectors) {
-            let score = request.compute_example_score(&vector);
+        let component_count: usize = vectors.iter().map(|vector| vector.len()).sum();
+        let scorers = scorers.clone();
+        let compute_scores = move |_: &Selection| -> Result<Vec<_>> {
+            (vectors.iter())
+                .map(|vector| compute_example_score(&scorers, vector))
+                .collect()
+        };
+        let cost_ns = component_count as f64 * component_cost_ns;
+        let scores = selection.run_job(cost_ns, compute_scores).await?;
+        for (candidate, score) in batch.into_iter().zip(scores) {
             if request
                 .score_threshold
                 .is_none_or(|threshold| score > threshold)
@@ -200,6 +221,45 @@ fn map_to_unit_interval(similarity: f32) -> f32 {
     (compute_softsign(similarity) + 1.0) / 2.0
 }
 
+/// The formulas are Qdrant's, so that score thresholds carry over.
+fn compute_example_score(examples: &Examples<Scorer>, vector: &[f32]) -> Result<f32> {
+    // One comparison of large multi-vectors can take a fraction of a second.
+    let compute_similarity = |example: &Scorer| match example {
+        Scorer::Multi(_) if check_cancellation().is_err() => 0.0,
+        _ => example.compute_similarity(vector),
+    };
+    let positive = examples.positive.iter().map(compute_similarity);
+    let negative = examples.negative.iter().map(compute_similarity);
+    let score = match (examples.scoring, &examples.target) {
+        (ExampleScoring::BestScore, _) => {
+            let [positive, negative] =
+                [positive, negative].map(|values| values.fold(f32::MIN, f32::max));
+            if positive > negative {
+                map_to_unit_interval(positive)
+            } else {
+                -map_to_unit_interval(negative)
+            }
+        }
+        (ExampleScoring::SumScores, _) => {
+            let [positive, negative] =
+                [positive, negative].map(|values| values.map(f64::from).sum::<f64>());
+            ((positive - negative) as f32).clamp(f32::MIN, f32::MAX)
+        }
+        (ExampleScoring::Pairs, Some(target)) => {
+            let votes = positive
+                .zip(negative)
+                .map(|(left, right)| f32::from(left > right) - f32::from(left < right));
+            votes.sum::<f32>() + map_to_unit_interval(compute_similarity(target))
+        }
+        (ExampleScoring::Pairs, None) => {
+            positive.zip(negative).fold(0.0, |score, (left, right)| {
+                score + compute_softsign((left - right - f32::EPSILON).clamp(f32::MIN, 0.0))
+            })
+        }
+    };
+    check_cancellation().map(|()| score)
+}
+
 impl ExampleRequest {
     /// The number of candidates in each round, up to `max_count`.
     fn iterate_candidate_counts(&self, max_count: usize) -> impl Iterator<Item = usize> + use<> {
@@ -227,42 +287,6 @@ impl ExampleRequest {
             ExampleScoring::BestScore => score,
             ExampleScoring::SumScores => f32::NEG_INFINITY,
             ExampleScoring::Pairs => self.examples.negative.len() as f32 + score,
-        }
-    }
-
-    /// The formulas are Qdrant's, so that score thresholds carry over.
-    fn compute_example_score(&self, vector: &[f32]) -> f32 {
-        let compute_similarity = |example: &Vector| {
-            convert_to_similarity(self.distance, compute_score(self.distance, example, vector))
-        };
-        let positive = self.examples.positive.iter().map(compute_similarity);
-        let negative = self.examples.negative.iter().map(compute_similarity);
-        match (self.examples.scoring, &self.examples.target) {
-            (ExampleScoring::BestScore, _) => {
-                let [positive, negative] =
-                    [positive, negative].map(|values| values.fold(f32::MIN, f32::max));
-                if positive > negative {
-                    map_to_unit_interval(positive)
-                } else {
-                    -map_to_unit_interval(negative)
-                }
-            }
-            (ExampleScoring::SumScores, _) => {
-                let [positive, negative] =
-                    [positive, negative].map(|values| values.map(f64::from).sum::<f64>());
-                ((positive - negative) as f32).clamp(f32::MIN, f32::MAX)
-            }
-            (ExampleScoring::Pairs, Some(target)) => {
-                let votes = positive
-                    .zip(negative)
-                    .map(|(left, right)| f32::from(left > right) - f32::from(left < right));
-                votes.sum::<f32>() + map_to_unit_interval(compute_similarity(target))
-            }
-            (ExampleScoring::Pairs, None) => {
-                positive.zip(negative).fold(0.0, |score, (left, right)| {
-                    score + compute_softsign((left - right - f32::EPSILON).min(0.0))
-                })
-            }
         }
     }
 

@@ -27,6 +27,7 @@ mod scroll;
 mod search;
 mod selection;
 mod shard_groups;
+mod similarity;
 mod sparse;
 
 use std::sync::Arc;
@@ -46,7 +47,7 @@ pub use mmr::select_diverse_hits;
 pub use paging::{Page, PagePlan, PageSearch};
 pub use phases::{CodebookPlan, PageMerge, PageOutput, PageRequest, PlanUsage, serve_page};
 pub use request_size::estimate_copy_bytes;
-pub use rescoring::{compare_ranks, compare_scored_records};
+pub use rescoring::{compare_ranks, compare_scored_records, passes_threshold};
 pub use retrieve::retrieve_points;
 pub use sampling::{PartialSample, SampleRequest, merge_samples, sample_points};
 pub use scroll::{PartialPage, find_matching_ids, scroll_points};
@@ -55,6 +56,7 @@ pub use shard_groups::{
     GroupedViews, PartialHits, ShardOrigin, ViewOrigin, append_new_hits, merge_partial_hits,
     search_shard_groups,
 };
+pub use similarity::convert_to_score;
 pub use sparse::{Frequencies, SparseRequest, count_sparse_frequencies, search_sparse_vectors};
 
 /// One view of each of a set of distinct shards of one collection.

@@ -44,7 +44,7 @@ pub fn compare_scored_records(
     )
 }
 
-pub(crate) fn passes_threshold(distance: Distance, score: f32, threshold: Option<f32>) -> bool {
+pub fn passes_threshold(distance: Distance, score: f32, threshold: Option<f32>) -> bool {
     threshold.is_none_or(|threshold| compare_scores(distance, score, threshold).is_lt())
 }
 

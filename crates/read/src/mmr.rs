@@ -2,10 +2,13 @@
 //! does not depend on the sharding.
 
 use liveshard_model::{
-    Distance, QueryRequest, QueryTarget, Result, ScoredRecord, VectorName, VectorSelector,
+    QueryRequest, QueryTarget, Result, ScoredRecord, VectorName, VectorParams, VectorSelector,
 };
 use liveshard_query::select_diverse_hits;
-use liveshard_runtime::{Pool, Runtime, request_scope::announce_cost};
+use liveshard_runtime::{
+    Pool, Runtime,
+    request_scope::{announce_cost, reserve_temporary_memory},
+};
 
 /// The approximate cost of comparing two candidates.
 const COMPARISON_COST_NS: f64 = 200.0;
@@ -50,15 +53,21 @@ impl MmrReranking {
         self,
         runtime: &Runtime,
         candidates: Vec<ScoredRecord>,
-        distance: Distance,
+        params: VectorParams,
     ) -> Result<Vec<ScoredRecord>> {
         let hit_count = candidates.len().min(self.offset + self.limit);
-        announce_cost((hit_count * candidates.len()) as f64 * COMPARISON_COST_NS).await;
+        let vectors =
+            || (candidates.iter()).flat_map(|hit| hit.record.find_vector(&self.vector_name));
+        let member_count: usize = vectors().map(|vector| vector.iterate_members().len()).sum();
+        announce_cost((hit_count * member_count) as f64 * COMPARISON_COST_NS).await;
+        let copied_vectors = vectors().filter(|_| params.is_normalized_for_scoring());
+        let copied_bytes = copied_vectors.map(|vector| size_of_val(&**vector)).sum();
+        let _copies = reserve_temporary_memory(copied_bytes).await?;
         let job = move || {
             select_diverse_hits(
                 candidates,
                 &self.vector_name,
-                distance,
+                params,
                 self.diversity,
                 hit_count,
             )

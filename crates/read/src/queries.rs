@@ -5,13 +5,15 @@ use std::collections::BTreeSet;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use liveshard_index::SearchScope;
 use liveshard_model::{
-    Condition, Distance, Examples, Projection, QueryRequest, QueryTarget, Result, ScoredRecord,
-    ScrollRequest, SearchEffort, Vector, VectorInput, limits::ResultSize,
+    Condition, Distance, ExampleScoring, Examples, NamedVectors, Projection, QueryRequest,
+    QueryTarget, Result, ScoredRecord, ScrollRequest, SearchEffort, Vector, VectorInput,
+    VectorParams,
+    limits::{self, ResultSize},
 };
 use liveshard_query::{
     ExampleRequest, OrderRequest, PagePlan, PageSearch, SampleRequest, SearchRequest,
-    estimate_copy_bytes, merge_ordered_records, merge_samples, merge_search_results,
-    sum_weighted_vectors,
+    convert_to_score, estimate_copy_bytes, merge_ordered_records, merge_samples,
+    merge_search_results, passes_threshold, sum_weighted_vectors,
 };
 use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
@@ -63,11 +65,19 @@ pub(crate) async fn resolve_inputs(
         if !ids.is_empty() {
             let projection = Projection::from_vector_name(vector_name);
             let initial_bytes = get_reserved_bytes();
-            let records =
+            let mut records =
                 retrieve_points(&executor.reader, resolved.clone(), &ids, &projection).await?;
+            let params = resolved.collection.config.get_vector_params(vector_name)?;
+            // Only the mean of averaged examples has the scoring form.
+            if !matches!(stage_target, QueryTarget::Recommend { .. }) {
+                let vectors = records.iter_mut().flat_map(|record| &mut record.vectors);
+                for vector in vectors.flat_map(NamedVectors::values_mut) {
+                    *vector = params.to_scoring_form(vector);
+                }
+            }
             stage_target.resolve_inputs(&records, vector_name)?;
             if let QueryTarget::Recommend { positive, negative } = stage_target {
-                let vector = combine_examples(positive, &std::mem::take(negative));
+                let vector = combine_examples(positive, &std::mem::take(negative), params)?;
                 release_memory_above(
                     initial_bytes + size_of_val(&*vector) + ids.len() * TERM_BYTES,
                 );
@@ -91,7 +101,7 @@ pub(crate) async fn execute_queries(
     is_paged: bool,
 ) -> CollectionResult<Vec<Vec<ScoredRecord>>> {
     let mut results = vec![Vec::new(); requests.len()];
-    let result_size = ResultSize::default();
+    let (config, result_size) = (&resolved.collection.config, ResultSize::default());
     let hit_count = requests.iter().map(|request| request.limit).sum();
     let (mut searches, mut merges) = (Vec::new(), Vec::new());
     let (mut sparse_searches, mut sparse_pages) = (Vec::new(), Vec::new());
@@ -124,9 +134,8 @@ pub(crate) async fn execute_queries(
                 get_vector(input).clone()
             }
             QueryTarget::Recommend { positive, negative } => {
-                let mut vector = combine_examples(positive, negative);
-                let config = &resolved.collection.config;
                 let params = config.get_vector_params(&request.vector_name)?;
+                let mut vector = combine_examples(positive, negative, params)?;
                 params.prepare_query_vector(&request.vector_name, &mut vector)?;
                 vector
             }
@@ -145,8 +154,16 @@ pub(crate) async fn execute_queries(
                 continue;
             }
         };
-        let config = &resolved.collection.config;
-        if let Some(params) = config.get_vector_params(&request.vector_name)?.sparse {
+        let params = config.get_vector_params(&request.vector_name)?;
+        if params.is_multi {
+            results[index] = Box::pin(query_multi_vector(
+                executor, resolved, request, vector, params,
+            ))
+            .await?;
+            retain_hits(&results[index])?;
+            continue;
+        }
+        if let Some(params) = params.sparse {
             let search_bytes = estimate_copy_bytes(&request.filter, &request.projection);
             reserve_memory(2 * (search_bytes + size_of_val(&*vector))).await?;
             sparse_pages.push((index, request.offset));
@@ -206,8 +223,9 @@ pub(crate) async fn execute_queries(
         results[index] = match reranking {
             None => hits,
             Some(reranking) => {
+                let params = config.get_vector_params(&search.vector_name)?;
                 reranking
-                    .select_hits(&executor.reader.runtime, hits, distance)
+                    .select_hits(&executor.reader.runtime, hits, params)
                     .await?
             }
         };
@@ -281,13 +299,35 @@ fn get_vector(input: &VectorInput) -> &Vector {
     }
 }
 
-fn combine_examples(positive: &[VectorInput], negative: &[VectorInput]) -> Vector {
+/// As in Qdrant, multi-vectors are concatenated, and the negative ones are negated.
+fn combine_examples(
+    positive: &[VectorInput],
+    negative: &[VectorInput],
+    params: VectorParams,
+) -> Result<Vector> {
+    if params.is_multi {
+        let inputs = positive.iter().chain(negative);
+        let component_count = inputs.map(|input| get_vector(input).len()).sum();
+        limits::MULTI_VECTOR_COMPONENT_COUNT.check_value(component_count)?;
+        let components =
+            [(positive, 1.0), (negative, -1.0)]
+                .into_iter()
+                .flat_map(|(examples, sign)| {
+                    (examples
+                        .iter()
+                        .flat_map(|example| get_vector(example).iter()))
+                    .map(move |value| sign * value)
+                });
+        return Vector::from_multi(components.collect(), component_count / params.dimension);
+    }
     let positive_weight = if negative.is_empty() { 1.0 } else { 2.0 };
     let groups = [(positive, positive_weight), (negative, -1.0)];
-    sum_weighted_vectors(groups.into_iter().flat_map(|(examples, weight)| {
-        let weights = std::iter::repeat(weight / examples.len() as f64);
-        examples.iter().map(get_vector).zip(weights)
-    }))
+    Ok(sum_weighted_vectors(groups.into_iter().flat_map(
+        |(examples, weight)| {
+            let weights = std::iter::repeat(weight / examples.len() as f64);
+            examples.iter().map(get_vector).zip(weights)
+        },
+    )))
 }
 
 fn plan_search(
@@ -313,6 +353,33 @@ fn plan_search(
     })
 }
 
+/// An exact scan. The sum of the similarities to one example is that similarity.
+async fn query_multi_vector(
+    executor: &QueryExecutor,
+    resolved: &ResolvedCollection,
+    mut request: QueryRequest,
+    vector: Vector,
+    params: VectorParams,
+) -> CollectionResult<Vec<ScoredRecord>> {
+    let reranking = MmrReranking::plan_candidates(&mut request);
+    let threshold = request.score_threshold.take();
+    let examples = Examples {
+        scoring: ExampleScoring::SumScores,
+        target: None,
+        positive: vec![VectorInput::Vector(vector)],
+        negative: Vec::new(),
+    };
+    let mut hits = query_by_examples(executor, resolved, &request, &examples, false).await?;
+    hits.retain_mut(|hit| {
+        hit.score = convert_to_score(params.distance, hit.score);
+        passes_threshold(params.distance, hit.score, threshold)
+    });
+    Ok(match reranking {
+        None => hits,
+        Some(reranking) => (reranking.select_hits(&executor.reader.runtime, hits, params)).await?,
+    })
+}
+
 async fn query_by_examples(
     executor: &QueryExecutor,
     resolved: &ResolvedCollection,
@@ -325,12 +392,7 @@ async fn query_by_examples(
         .config
         .get_vector_params(&request.vector_name)?;
     let create_request = |limit, projection| ExampleRequest {
-        examples: Examples {
-            scoring: examples.scoring,
-            target: examples.target.as_ref().map(get_vector).cloned(),
-            positive: examples.positive.iter().map(get_vector).cloned().collect(),
-            negative: examples.negative.iter().map(get_vector).cloned().collect(),
-        },
+        examples: examples.map_inputs(|input| get_vector(input).clone()),
         vector_name: request.vector_name.clone(),
         distance: params.distance,
         filter: request.filter.clone(),
@@ -339,11 +401,16 @@ async fn query_by_examples(
         effort: request.effort,
         projection,
     };
-    let plan = &PagePlan::new(request.offset, request.limit, request.effort, is_paged)
+    let effort = if params.is_multi {
+        SearchEffort::Exact
+    } else {
+        request.effort
+    };
+    let plan = &PagePlan::new(request.offset, request.limit, effort, is_paged)
         .with_result_size(request.limit, &request.projection);
     // Equal inputs share their vector until they are encoded.
-    let input_count = examples.positive.len() + examples.negative.len();
-    reserve_memory(input_count * params.dimension * size_of::<f32>()).await?;
+    let input_sizes = (examples.iterate_inputs()).map(|input| size_of_val(&**get_vector(input)));
+    reserve_memory(input_sizes.sum()).await?;
     let search_all_depths = |projection: &Projection| {
         let searches = Vec::from_iter(plan.iterate_searches(projection));
         async {

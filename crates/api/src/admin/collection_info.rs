@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use liveshard_model::{
-    CollectionConfig, CollectionInfo, CollectionStatus, Distance, Result, VectorParams,
+    CollectionConfig, CollectionInfo, CollectionStatus, Datatype, Distance, Result, VectorParams,
 };
 use qdrant_client::qdrant::{self as proto, vectors_config};
 
@@ -46,7 +46,11 @@ pub fn describe_collection(info: &CollectionInfo) -> Result<proto::CollectionInf
         indexed_vectors_count: statistics.map(|totals| totals.indexed_vector_count),
         config: Some(config),
         payload_schema,
-        warnings: Vec::from_iter(warning.map(|message| proto::CollectionWarning { message })),
+        warnings: (warning
+            .into_iter()
+            .chain(list_datatype_warnings(&info.config)?))
+        .map(|message| proto::CollectionWarning { message })
+        .collect(),
         ..Default::default()
     })
 }
@@ -67,6 +71,25 @@ pub fn describe_ignored_consistency(
             2 * demanded_count - 1
         )
     })
+}
+
+fn list_datatype_warnings(config: &CollectionConfig) -> Result<Vec<String>> {
+    let tunings = decode_tuning::<CollectionTuning>(&config.tuning)?.vectors;
+    let vectors = config.vectors.iter().filter(|(name, params)| {
+        let declared = tunings.get(*name).and_then(|tuning| tuning.datatype);
+        params.datatype == Datatype::Float32 && declared == Some(proto::Datatype::Float16.into())
+    });
+    Ok(vectors
+        .map(|(name, _)| describe_ignored_datatype(name))
+        .collect())
+}
+
+/// Returns the warning by which `migrate` recognizes the `float16` vectors of an earlier release.
+pub fn describe_ignored_datatype(vector_name: &str) -> String {
+    format!(
+        "Vector {vector_name:?} has the datatype float16, but is stored as float32 because it was \
+         created before cluster version 4. A new vector name or collection takes half the space"
+    )
 }
 
 /// Unlike [`describe_collection`], returns integers above `i64::MAX` exactly.
@@ -166,7 +189,11 @@ fn describe_vector(params: &VectorParams, tuning: VectorTuning) -> proto::Vector
         quantization_config: tuning.quantization.unwrap_or_default().pop(),
         on_disk: tuning.on_disk,
         memory: tuning.memory,
-        datatype: tuning.datatype,
-        multivector_config: None,
+        datatype: match params.datatype {
+            Datatype::Float32 => tuning.datatype,
+            Datatype::Float16 => Some(proto::Datatype::Float16.into()),
+            Datatype::Uint8 => Some(proto::Datatype::Uint8.into()),
+        },
+        multivector_config: params.is_multi.then(proto::MultiVectorConfig::default),
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use liveshard_model::{
-    CreateCollection, Distance, Error, Result, Service, SparseParams, UpdateCollection,
+    CreateCollection, Datatype, Distance, Error, Result, Service, SparseParams, UpdateCollection,
     VectorParams, VectorSchema,
 };
 use qdrant_client::qdrant::{
@@ -14,7 +14,7 @@ use qdrant_client::qdrant::{
 use super::tuning::{
     CollectionTuning, Metadata, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
 };
-use crate::errors::{MULTI_VECTORS, SHARD_KEYS, reject_feature};
+use crate::errors::{SHARD_KEYS, build_unsupported_error, reject_feature};
 
 /// `metadata` replaces `request.metadata`, here and in [`update_collection`].
 pub fn convert_creation(
@@ -179,17 +179,20 @@ fn reject_strict_mode(strict_mode: Option<proto::StrictModeConfig>) -> Result<()
     )
 }
 
-/// Float16 vectors are stored without rounding, as float32.
-fn validate_datatype(datatype: Option<i32>) -> Result<()> {
-    let is_float = matches!(
-        datatype.unwrap_or_default().try_into(),
-        Ok(proto::Datatype::Default | proto::Datatype::Float32 | proto::Datatype::Float16)
-    );
-    reject_feature(!is_float, "a `datatype` other than float32 and float16")
+fn convert_datatype(datatype: Option<i32>) -> Result<Datatype> {
+    match datatype.unwrap_or_default().try_into() {
+        Ok(proto::Datatype::Default | proto::Datatype::Float32) => Ok(Datatype::Float32),
+        Ok(proto::Datatype::Float16) => Ok(Datatype::Float16),
+        Ok(proto::Datatype::Uint8) => Ok(Datatype::Uint8),
+        _ => Err(build_unsupported_error(
+            "a `datatype` other than float32, float16 and uint8",
+        )),
+    }
 }
 
+/// The `datatype` describes Qdrant's index, and has no effect here.
 fn convert_sparse_config(config: &proto::SparseVectorParams) -> Result<SparseParams> {
-    validate_datatype(config.index.and_then(|index| index.datatype))?;
+    convert_datatype(config.index.and_then(|index| index.datatype))?;
     let modifier = config.modifier.unwrap_or_default();
     let modifier = proto::Modifier::try_from(modifier).map_err(|_| {
         Error::InvalidInput(format!(
@@ -202,8 +205,14 @@ fn convert_sparse_config(config: &proto::SparseVectorParams) -> Result<SparsePar
 }
 
 fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, VectorTuning)> {
-    reject_feature(config.multivector_config.is_some(), MULTI_VECTORS)?;
-    validate_datatype(config.datatype)?;
+    let comparator = config.multivector_config.map(|config| config.comparator);
+    if let Some(comparator) =
+        comparator.filter(|&value| value != proto::MultiVectorComparator::MaxSim as i32)
+    {
+        return Err(Error::InvalidInput(format!(
+            "invalid `comparator` {comparator}: expected MaxSim"
+        )));
+    }
     let distance = match config.distance() {
         proto::Distance::Cosine => Distance::Cosine,
         proto::Distance::Euclid => Distance::Euclid,
@@ -216,7 +225,11 @@ fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, Vec
             )));
         }
     };
-    let params = VectorParams::from_dense(config.size as usize, distance);
+    let params = VectorParams {
+        datatype: convert_datatype(config.datatype)?,
+        is_multi: comparator.is_some(),
+        ..VectorParams::from_dense(config.size as usize, distance)
+    };
     let tuning = VectorTuning {
         hnsw_config: config.hnsw_config,
         quantization: config.quantization_config.map(|config| vec![config]),

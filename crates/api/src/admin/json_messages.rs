@@ -15,6 +15,7 @@ pub const MEMORY: &[&str] = &["", "cold", "cached", "pinned"];
 pub const DATATYPE: &[&str] = &[
     "", "float32", "uint8", "float16", "turbo4", "turbo8", "turbo16",
 ];
+const COMPARATOR: &[&str] = &["max_sim"];
 pub const RESCORING_STRATEGY: &[&str] = &["auto", "by_segment", "by_shard"];
 const DISTANCE: &[&str] = &["", "Cosine", "Euclid", "Dot", "Manhattan"];
 const MODIFIER: &[&str] = &["none", "idf"];
@@ -96,9 +97,9 @@ map_messages! {
     proto::IdTrackerParams { memory in MEMORY }
     proto::PayloadSchemaInfo { data_type in SCHEMA_TYPE, params, points }
 
-    // These are read only as far as is necessary to reject them.
+    proto::MultiVectorConfig { comparator in COMPARATOR }
+    // This is read only as far as is necessary to reject it.
     proto::StrictModeConfig { enabled }
-    proto::MultiVectorConfig {}
 
     proto::ChangeAliases { actions }
     proto::CreateAlias { collection_name, alias_name }

@@ -9,7 +9,7 @@ use qdrant_client::qdrant::{
 use super::{
     queries,
     responses::{BatchResponse, GroupsResponse, PointsResponse},
-    values::{decode_vector, encode_sparse_vector},
+    values::{decode_vector, encode_multi_vector, encode_sparse_vector},
 };
 use crate::errors::require_field;
 
@@ -216,6 +216,11 @@ fn convert_example(example: Example) -> Result<proto::VectorInput> {
         Example::Vector(vector) => {
             let vector = decode_vector(vector, TextRole::Query)?;
             match vector.as_sparse() {
+                None if vector.is_multi() => proto::VectorInput {
+                    variant: Some(vector_input::Variant::MultiDense(encode_multi_vector(
+                        &vector,
+                    ))),
+                },
                 None => vector.to_vec().into(),
                 Some(sparse) => wrap_sparse_vector(encode_sparse_vector(sparse)),
             }

@@ -10,10 +10,10 @@ use qdrant_client::qdrant::{self as proto, query::Variant, start_from, vector_in
 use super::{
     filters::decode_timestamp,
     formulas::decode_formula,
-    values::{decode_document, decode_enum, decode_id},
+    values::{decode_document, decode_enum, decode_id, decode_multi_vector},
 };
 use crate::{
-    errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error, require_field},
+    errors::{INFERENCE, build_unsupported_error, require_field},
     rankings::{
         build_discovery, build_mmr, build_rank_fusion, build_recommendation, build_score_fusion,
     },
@@ -109,7 +109,9 @@ fn decode_input(input: proto::VectorInput) -> Result<VectorInput> {
         vector_input::Variant::Sparse(sparse) => {
             Vector::from_sparse(&sparse.indices, &sparse.values).map(VectorInput::Vector)
         }
-        vector_input::Variant::MultiDense(_) => Err(build_unsupported_error(MULTI_VECTORS)),
+        vector_input::Variant::MultiDense(multi) => {
+            decode_multi_vector(multi).map(VectorInput::Vector)
+        }
         vector_input::Variant::Document(document) => {
             decode_document(document, TextRole::Query).map(VectorInput::Vector)
         }

@@ -17,7 +17,7 @@ use serde_json::{Number, Value};
 
 use super::payload_encoding::append_payload;
 use crate::{
-    errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error, reject_feature, require_field},
+    errors::{INFERENCE, build_unsupported_error, require_field},
     requests::{encode_payload, get_bare_vector, parse_uuid},
 };
 
@@ -64,20 +64,26 @@ pub fn decode_point(point: proto::PointStruct) -> Result<Point> {
 
 #[expect(deprecated, reason = "older clients send `data` instead of `dense`")]
 pub fn decode_vector(vector: proto::Vector, role: TextRole) -> Result<Vector> {
-    reject_feature(vector.vectors_count.is_some(), MULTI_VECTORS)?;
     match vector.vector {
-        None => match vector.indices {
-            None => Ok(vector.data.into()),
-            Some(indexes) => Vector::from_sparse(&indexes.data, &vector.data),
+        None => match (vector.indices, vector.vectors_count) {
+            (None, None) => Ok(vector.data.into()),
+            (None, Some(member_count)) => Vector::from_multi(vector.data, member_count as usize),
+            (Some(indexes), _) => Vector::from_sparse(&indexes.data, &vector.data),
         },
         Some(vector::Vector::Dense(dense)) => Ok(dense.data.into()),
         Some(vector::Vector::Sparse(sparse)) => {
             Vector::from_sparse(&sparse.indices, &sparse.values)
         }
-        Some(vector::Vector::MultiDense(_)) => Err(build_unsupported_error(MULTI_VECTORS)),
+        Some(vector::Vector::MultiDense(multi)) => decode_multi_vector(multi),
         Some(vector::Vector::Document(document)) => decode_document(document, role),
         Some(_) => Err(build_unsupported_error(INFERENCE)),
     }
+}
+
+pub fn decode_multi_vector(multi: proto::MultiDenseVector) -> Result<Vector> {
+    Vector::from_members(&Vec::from_iter(
+        multi.vectors.into_iter().map(|member| member.data),
+    ))
 }
 
 pub fn decode_document(document: proto::Document, role: TextRole) -> Result<Vector> {
@@ -140,8 +146,16 @@ pub fn encode_sparse_vector(vector: SparseVector) -> proto::SparseVector {
     }
 }
 
+pub fn encode_multi_vector(vector: &Vector) -> proto::MultiDenseVector {
+    let members = vector.iterate_members().map(<[f32]>::to_vec);
+    proto::MultiDenseVector {
+        vectors: members.map(|data| proto::DenseVector { data }).collect(),
+    }
+}
+
 fn encode_vector(vector: &Vector) -> proto::VectorOutput {
     let output = match vector.as_sparse() {
+        None if vector.is_multi() => vector_output::Vector::MultiDense(encode_multi_vector(vector)),
         None => vector_output::Vector::Dense(proto::DenseVector {
             data: vector.to_vec(),
         }),
@@ -175,6 +189,7 @@ fn estimate_message_bytes(record: &Record) -> usize {
     let vectors = record.vectors.iter().flatten();
     let vector_sizes = vectors.map(|(name, vector)| {
         2 * (name.len() + size_of_val(&**vector) + size_of::<proto::VectorOutput>())
+            + (vector.iterate_members().len()) * size_of::<proto::DenseVector>()
     });
     size_of::<proto::ScoredPoint>() + payload_sizes.chain(vector_sizes).sum::<usize>()
 }

@@ -12,6 +12,7 @@ use super::{
     collections::build_index_request,
     points::UpsertBody,
 };
+pub use crate::admin::collection_info::describe_ignored_datatype;
 use crate::admin::{
     collection_info::describe_ignored_consistency, collections::convert_creation,
     json_form::JsonForm, payload_indexes::convert_index, tuning::convert_metadata,

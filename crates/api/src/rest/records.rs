@@ -56,7 +56,9 @@ impl RecordBody {
             .iter()
             .map(|payload| payload.0.as_bytes().len());
         let vectors = self.vector.iter().flat_map(|vectors| &vectors.0);
-        let vector_sizes = vectors.map(|(name, vector)| name.len() + 16 * vector.len());
+        let vector_sizes = vectors.map(|(name, vector)| {
+            name.len() + 16 * vector.len() + 2 * vector.iterate_members().len()
+        });
         2 * size_of::<Self>() + payload_sizes.chain(vector_sizes).sum::<usize>()
     }
 }
@@ -108,7 +110,7 @@ impl Serialize for Wire<Payload> {
 impl Serialize for Wire<NamedVectors> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match get_bare_vector(&self.0) {
-            Some(vector) => vector[..].serialize(serializer),
+            Some(vector) => Wire(vector).serialize(serializer),
             None => {
                 serializer.collect_map(self.0.iter().map(|(name, vector)| (name, Wire(vector))))
             }
@@ -125,6 +127,7 @@ impl Serialize for Wire<&Vector> {
         }
 
         match self.0.as_sparse() {
+            None if self.0.is_multi() => serializer.collect_seq(self.0.iterate_members()),
             None => self.0[..].serialize(serializer),
             Some(vector) => SparseBody {
                 indices: vector.indexes,

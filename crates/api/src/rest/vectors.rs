@@ -3,22 +3,91 @@
 use std::{collections::BTreeMap, fmt};
 
 use liveshard_bm25::{TextRole, embed_text};
-use liveshard_model::{JsonObject, NamedVectors, Vector, VectorInput, VectorName};
+use liveshard_model::{JsonObject, NamedVectors, Vector, VectorInput, VectorName, check_member};
 use serde::{
     Deserialize, Deserializer,
     de::{
-        Error, IgnoredAny, MapAccess, SeqAccess, Visitor,
+        DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Visitor,
         value::{MapAccessDeserializer, SeqAccessDeserializer},
     },
 };
 use serde_untagged::UntaggedEnumVisitor;
 
 use super::values::{Wire, deserialize_by_shape};
-use crate::errors::{INFERENCE, MULTI_VECTORS, build_unsupported_error};
+use crate::errors::{INFERENCE, build_unsupported_error};
 
 const INITIAL_COMPONENT_CAPACITY: usize = 1024;
 
-/// An `f32` whose type error explains why an array is not a component.
+/// Appends the first element of a vector to the components. If that is an array, the vector is a
+/// multi-vector, and the result is true.
+struct FirstElement<'a>(&'a mut Vec<f32>);
+
+impl<'de> DeserializeSeed<'de> for FirstElement<'_> {
+    type Value = bool;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<bool, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for FirstElement<'_> {
+    type Value = bool;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a number or an array of numbers")
+    }
+
+    fn visit_f64<E: Error>(self, number: f64) -> Result<bool, E> {
+        if (number as f32).is_infinite() {
+            return Err(E::custom("number out of range"));
+        }
+        self.0.push(number as f32);
+        Ok(false)
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Result<bool, E> {
+        self.0.push(number as f32);
+        Ok(false)
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<bool, E> {
+        self.0.push(number as f32);
+        Ok(false)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, array: A) -> Result<bool, A::Error> {
+        Components(self.0).visit_seq(array).map(|_| true)
+    }
+}
+
+/// Appends an array of numbers to the components, and returns its length.
+struct Components<'a>(&'a mut Vec<f32>);
+
+impl<'de> DeserializeSeed<'de> for Components<'_> {
+    type Value = usize;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<usize, D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Components<'_> {
+    type Value = usize;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an array of numbers")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<usize, A::Error> {
+        let initial_len = self.0.len();
+        while let Some(Component(component)) = array.next_element()? {
+            self.0.push(component);
+        }
+        Ok(self.0.len() - initial_len)
+    }
+}
+
+/// An `f32` whose type error names no Rust type.
 struct Component(f32);
 
 impl<'de> Deserialize<'de> for Component {
@@ -29,11 +98,7 @@ impl<'de> Deserialize<'de> for Component {
             type Value = f32;
 
             fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-                write!(
-                    formatter,
-                    "a number ({})",
-                    build_unsupported_error(MULTI_VECTORS)
-                )
+                formatter.write_str("a number")
             }
 
             fn visit_f64<E>(self, number: f64) -> Result<f32, E> {
@@ -55,10 +120,26 @@ impl<'de> Deserialize<'de> for Component {
 
 pub fn read_vector<'de, A: SeqAccess<'de>>(mut array: A) -> Result<Vector, A::Error> {
     let mut components = Vec::with_capacity(INITIAL_COMPONENT_CAPACITY);
-    while let Some(Component(component)) = array.next_element()? {
-        components.push(component);
+    match array.next_element_seed(FirstElement(&mut components))? {
+        Some(true) => return read_other_members(array, components),
+        Some(false) => drop(Components(&mut components).visit_seq(array)?),
+        None => {}
     }
     Ok(components.into())
+}
+
+/// `components` are those of the first member of a multi-vector.
+fn read_other_members<'de, A: SeqAccess<'de>>(
+    mut array: A,
+    mut components: Vec<f32>,
+) -> Result<Vector, A::Error> {
+    let (dimension, mut member_count) = (components.len(), 1);
+    check_member(dimension, dimension).map_err(Error::custom)?;
+    while let Some(len) = array.next_element_seed(Components(&mut components))? {
+        check_member(dimension, len).map_err(Error::custom)?;
+        member_count += 1;
+    }
+    Vector::from_multi(components, member_count).map_err(Error::custom)
 }
 
 /// A `text` that is an object is a query of a text index.

@@ -72,14 +72,12 @@ async fn unavailable_collection_is_not_reported_as_absent() {
 async fn rest_names_unsupported_features() {
     let harness = Harness::new().await;
     let cases = r#"
-        PUT C | {"sparse_vectors":{"s":{"index":{"datatype":"uint8"}}}} | a `datatype`
+        PUT C | {"sparse_vectors":{"s":{"index":{"datatype":"turbo4"}}}} | a `datatype`
         PUT C | {"sharding_method":"custom"} | shard keys
-        PUT C | {"vectors":{"size":1,"distance":"Dot","datatype":"uint8"}} | a `datatype`
-        PUT C | {"vectors":{"size":1,"distance":"Dot","multivector_config":{}}} | multi-vectors
+        PUT C | {"vectors":{"size":1,"distance":"Dot","datatype":"turbo8"}} | a `datatype`
         PATCH C | {"strict_mode_config":{"enabled":true}} | strict mode
         PUT C/index | {"field_name":"a","field_schema":{"type":"text","stemmer":{}}} | `stemmer`
         PUT C/index | {"field_name":"a","field_schema":{"type":"bool","nested":"b"}} | `nested`
-        PUT C/points | {"points":[{"id":1,"vector":[[1]]}]} | multi-vectors
         PUT C/points | {"points":[{"id":1,"vector":{"text":"a","model":"m"}}]} | server-side
         POST C/points/delete | {"filter":{},"shard_key":"a"} | shard keys
         PUT C/points/payload | {"points":[1],"payload":{},"key":"a"} | `key`
@@ -106,20 +104,10 @@ async fn rest_names_unsupported_features() {
 #[tokio::test]
 async fn grpc_names_unsupported_features() {
     let mut harness = Harness::new().await;
-    let build_query = || proto::QueryPointsBuilder::new("c");
-    for (query, feature) in [
-        (build_query().query(vec![vec![1.0]]), "multi-vectors"),
-        (
-            build_query().shard_key_selector(proto::ShardKeySelector::default()),
-            "shard keys",
-        ),
-    ] {
-        assert_status(
-            harness.points.query(query.build()).await,
-            Code::Unimplemented,
-            feature,
-        );
-    }
+    let query =
+        proto::QueryPointsBuilder::new("c").shard_key_selector(proto::ShardKeySelector::default());
+    let result = harness.points.query(query.build()).await;
+    assert_status(result, Code::Unimplemented, "shard keys");
     let result = SnapshotsClient::new(harness.channel.clone())
         .list_full(proto::ListFullSnapshotsRequest {})
         .await;

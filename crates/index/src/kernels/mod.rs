@@ -3,6 +3,7 @@
 //! All instruction sets give bit-identical results, so replicas on different hardware agree.
 
 mod batch;
+mod max_sim;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod portable;
@@ -16,6 +17,7 @@ use std::sync::LazyLock;
 use liveshard_model::Distance;
 
 pub use batch::RecordBatch;
+pub use max_sim::MultiQuery;
 
 /// Rotated vectors are padded to a multiple of this many dimensions.
 pub const BLOCK_DIMENSION: usize = 64;
@@ -42,7 +44,7 @@ fn detect_instruction_sets() -> Vec<InstructionSet> {
             // For measuring the AVX2 kernels on a CPU that has both.
             .filter(|_| std::env::var_os("LIVESHARD_DISABLE_AVX512").is_none()),
         #[cfg(target_arch = "x86_64")]
-        has_feature!("avx2").then_some(InstructionSet::Avx2),
+        (has_feature!("avx2") && has_feature!("fma")).then_some(InstructionSet::Avx2),
         Some(InstructionSet::Baseline),
     ]
     .into_iter()
@@ -74,7 +76,7 @@ macro_rules! define_kernel {
                     $avx512($($argument),*)
                 }
                 #[cfg(target_arch = "x86_64")]
-                #[target_feature(enable = "avx2")]
+                #[target_feature(enable = "avx2,fma")]
                 fn run_avx2($($argument: $kind),*) $(-> $output)? {
                     $avx2($($argument),*)
                 }
@@ -83,7 +85,7 @@ macro_rules! define_kernel {
                     // SAFETY: this variant exists only if its features were detected.
                     Self::Avx512 => unsafe { run_avx512($($argument),*) },
                     #[cfg(target_arch = "x86_64")]
-                    // SAFETY: this variant exists only if its feature was detected.
+                    // SAFETY: this variant exists only if its features were detected.
                     Self::Avx2 => unsafe { run_avx2($($argument),*) },
                     Self::Baseline => $baseline($($argument),*),
                 }
@@ -129,6 +131,12 @@ define_kernel!(
     /// The dot product of `levels` with each of `vectors`, which consist of `i8` values.
     sum_products(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]);
     x86::sum_products_avx512, x86::sum_products_avx2, portable::sum_products
+);
+define_kernel!(
+    /// Sums the highest similarity of each member of `query` to one of the concatenated `members`.
+    /// A similarity is a dot product, or a negated squared Euclidean or Manhattan distance.
+    compute_max_sim(query: &MultiQuery, members: &[f32]) -> f32;
+    max_sim::compute_with_wide_tiles, max_sim::compute_with_narrow_tiles, max_sim::compute_with_narrow_tiles
 );
 
 /// The exact score that clients see: dot product, Euclidean distance or Manhattan distance.

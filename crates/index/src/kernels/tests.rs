@@ -189,3 +189,42 @@ fn normalization_handles_extreme_magnitudes_and_is_idempotent() {
     normalize_vector(&mut zero_vector);
     assert_eq!(zero_vector, [0.0; 3]);
 }
+
+#[test]
+fn max_sim_matches_scalar_reference_on_every_instruction_set() {
+    type Term = fn(f64, f64) -> f64;
+    let terms: [(Distance, Term); 3] = [
+        (Distance::Dot, |x, y| x * y),
+        (Distance::Euclid, |x, y| -(x - y).powi(2)),
+        (Distance::Manhattan, |x, y| -(x - y).abs()),
+    ];
+    for (dimension, query_len, member_count) in [(1, 1, 1), (3, 32, 5), (128, 33, 6), (65, 70, 13)]
+    {
+        let query = liveshard_model::Vector::from_multi(
+            generate_vector(dimension * query_len, 1),
+            query_len,
+        )
+        .unwrap();
+        let members = generate_vector(dimension * member_count, 2);
+        for (distance, compute_term) in terms {
+            let find_maximum = |left: &[f32]| {
+                let similarities = members.chunks(dimension).map(|right| {
+                    (left.iter().zip(right))
+                        .map(|(&x, &y)| compute_term(x.into(), y.into()))
+                        .sum()
+                });
+                similarities.fold(f64::MIN, f64::max)
+            };
+            let expected: f64 = query.iterate_members().map(find_maximum).sum();
+            let query = MultiQuery::new(distance, &query);
+            for set in detect_instruction_sets() {
+                let actual = set.compute_max_sim(&query, &members);
+                assert!(
+                    (f64::from(actual) / expected - 1.0).abs() < 1e-5,
+                    "{set:?}: {actual}, expected {expected}"
+                );
+                assert_eq!(actual, compute_max_sim(&query, &members), "{set:?}");
+            }
+        }
+    }
+}

@@ -32,9 +32,9 @@ async fn dry_run_lists_every_incompatibility() {
         "params": {
             "vectors": {
                 "image": {"size": 2, "distance": "Dot"},
-                "tokens": {"size": 2, "distance": "Dot", "datatype": "uint8", "multivector_config": {"comparator": "max_sim"}},
+                "tokens": {"size": 2, "distance": "Dot", "datatype": "turbo4", "multivector_config": {"comparator": "max_sim"}},
             },
-            "sparse_vectors": {"terms": {"index": {"datatype": "uint8"}}},
+            "sparse_vectors": {"terms": {"index": {"datatype": "turbo4"}}},
             "sharding_method": "custom",
         },
         "strict_mode_config": {"enabled": true},
@@ -56,7 +56,6 @@ async fn dry_run_lists_every_incompatibility() {
     let command = source.start_server().await + " --shards 5000";
     let mut expected = vec![
         ("vector \"tokens\"", "`datatype`"),
-        ("vector \"tokens\"", "multi-vectors"),
         ("vector \"terms\"", "`datatype`"),
         ("parameter", "shard keys"),
         ("parameter", "strict mode"),
