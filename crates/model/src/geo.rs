@@ -48,10 +48,6 @@ impl GeoPoint {
     /// The great-circle distance, by the haversine formula. Replicas evaluate logged filters and must
     /// agree, so this uses `libm`, whose results do not depend on the C library.
     pub fn compute_distance_meters(self, other: Self) -> f64 {
-        let compute_haversine = |degrees: f64| {
-            let sine = libm::sin(degrees.to_radians() / 2.0);
-            sine * sine
-        };
         let haversine = compute_haversine(other.latitude - self.latitude)
             + libm::cos(self.latitude.to_radians())
                 * libm::cos(other.latitude.to_radians())
@@ -84,6 +80,14 @@ pub struct GeoBounds {
     pub latitudes: RangeInclusive<f64>,
     /// Ascending. There are two ranges if the area crosses the antimeridian.
     pub longitudes: Vec<RangeInclusive<f64>>,
+}
+
+/// Ranges of longitudes within a band of latitudes, like `GeoBounds::longitudes`.
+pub struct BandBounds {
+    /// Every point of the band strictly inside one of these is in the area.
+    pub inner: Vec<RangeInclusive<f64>>,
+    /// These contain every point of the band that is in the area.
+    pub outer: Vec<RangeInclusive<f64>>,
 }
 
 impl GeoArea {
@@ -186,13 +190,75 @@ impl GeoArea {
         };
         GeoBounds {
             latitudes,
-            longitudes: if west > east {
-                vec![-180.0..=east, west..=180.0]
-            } else {
-                vec![west..=east]
-            },
+            longitudes: split_at_antimeridian((west, east)),
         }
     }
+
+    /// `bounds` is the result of `compute_bounds`. A circle's radius must be below 90 degrees.
+    pub fn compute_band_bounds(&self, bounds: &GeoBounds, south: f64, north: f64) -> BandBounds {
+        let (south, north) = (south - BOUNDS_MARGIN_DEGREES, north + BOUNDS_MARGIN_DEGREES);
+        let Self::Circle {
+            center,
+            radius_meters,
+        } = *self
+        else {
+            let is_inner = matches!(self, Self::Rectangle { .. })
+                && [south, north]
+                    .iter()
+                    .all(|edge| bounds.latitudes.contains(edge));
+            let outer = bounds.longitudes.clone();
+            let inner = if is_inner { outer.clone() } else { Vec::new() };
+            return BandBounds { inner, outer };
+        };
+        let (south, north) = (south.max(-90.0), north.min(90.0));
+        let [inner_radius, outer_radius] = [-BOUNDS_MARGIN_DEGREES, BOUNDS_MARGIN_DEGREES]
+            .map(|margin| ((radius_meters / EARTH_RADIUS_METERS).to_degrees() + margin).max(0.0));
+        // The width rises up to this latitude, and falls beyond it.
+        let sine = center.latitude.to_radians().sin() / outer_radius.to_radians().cos();
+        let widest_latitude = sine.clamp(-1.0, 1.0).asin().to_degrees();
+        let [inner_width, outer_width] = [
+            compute_half_width(center, inner_radius, south).min(compute_half_width(
+                center,
+                inner_radius,
+                north,
+            )),
+            compute_half_width(center, outer_radius, widest_latitude.clamp(south, north)),
+        ];
+        BandBounds {
+            inner: split_at_antimeridian(widen_longitude(center.longitude, inner_width)),
+            outer: split_at_antimeridian(widen_longitude(center.longitude, outer_width)),
+        }
+    }
+}
+
+fn split_at_antimeridian((west, east): (f64, f64)) -> Vec<RangeInclusive<f64>> {
+    if west > east {
+        vec![-180.0..=east, west..=180.0]
+    } else {
+        vec![west..=east]
+    }
+}
+
+/// Returns the western and the eastern end of `half_width` degrees on each side of `longitude`.
+fn widen_longitude(longitude: f64, half_width: f64) -> (f64, f64) {
+    if half_width >= 180.0 {
+        return (-180.0, 180.0);
+    }
+    let add_offset = |offset: f64| (longitude + offset + 180.0).rem_euclid(360.0) - 180.0;
+    (add_offset(-half_width), add_offset(half_width))
+}
+
+/// Returns the degrees of longitude from the center's meridian to the circle at `latitude`.
+fn compute_half_width(center: GeoPoint, radius_degrees: f64, latitude: f64) -> f64 {
+    let haversine = (compute_haversine(radius_degrees)
+        - compute_haversine(latitude - center.latitude))
+        / (center.latitude.to_radians().cos() * latitude.to_radians().cos());
+    2.0 * haversine.clamp(0.0, 1.0).sqrt().asin().to_degrees()
+}
+
+fn compute_haversine(degrees: f64) -> f64 {
+    let sine = libm::sin(degrees.to_radians() / 2.0);
+    sine * sine
 }
 
 /// Returns the longitudes of the western and eastern meridians that are tangent to the circle.
@@ -202,9 +268,7 @@ fn compute_circle_longitudes(center: GeoPoint, radius_degrees: f64) -> (f64, f64
         return (-180.0, 180.0);
     }
     let sine = radius_degrees.to_radians().sin() / center.latitude.to_radians().cos();
-    let half_width = sine.min(1.0).asin().to_degrees();
-    let add_offset = |offset: f64| (center.longitude + offset + 180.0).rem_euclid(360.0) - 180.0;
-    (add_offset(-half_width), add_offset(half_width))
+    widen_longitude(center.longitude, sine.min(1.0).asin().to_degrees())
 }
 
 fn validate_ring(ring: &[GeoPoint]) -> Result<()> {

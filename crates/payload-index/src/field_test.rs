@@ -155,7 +155,16 @@ pub(crate) fn compile_predicate(
             };
         }
         (Predicate::Geo(area), FieldType::Geo) => {
-            return Expression::Leaf(FieldTest::Ranges(cover_geo_area(area))).into_precondition();
+            let cover = cover_geo_area(area);
+            let [is_inside, is_on_boundary] =
+                [cover.inner_ranges, cover.boundary_ranges].map(|ranges| match ranges.is_empty() {
+                    true => Expression::FALSE,
+                    false => Expression::Leaf(FieldTest::Ranges(ranges)),
+                });
+            return Expression::require_count(
+                1,
+                vec![is_inside, is_on_boundary.into_precondition()],
+            );
         }
         _ => return Expression::Leaf(FieldTest::IsPopulated).into_precondition(),
     };
