@@ -30,7 +30,7 @@ pub struct FieldIndex {
     pub(crate) postings: PairTree<Row>,
     /// The one fingerprint of each key in `postings`, for string types. A term whose key is held
     /// by another string is not indexed, so keys alone identify the indexed strings.
-    fingerprints: PairTree<u64>,
+    pub(crate) fingerprints: PairTree<u64>,
     /// The `RowFlags` of all rows.
     pub(crate) populated_rows: RowSet,
     pub(crate) null_rows: RowSet,

@@ -25,7 +25,7 @@ mod value_rules;
 
 pub use bound_filter::{BoundFilter, Estimate, Matches};
 pub use compiled_filter::CompiledFilter;
-pub use facets::{TermCount, extract_facet_values};
+pub use facets::{KeyCounts, TermCount, extract_facet_values};
 pub use field_index::{FieldIndex, FieldIndexBuilder};
 pub use field_order::{FieldOrder, Rank};
 pub use field_values::{FieldValues, Term, encode_value_text, encode_values, extract_values};

@@ -179,6 +179,27 @@ impl<V: Copy + Default + Ord> PairTree<V> {
         }
     }
 
+    /// Returns each key in ascending order, with its values. A key repeats if it spans leaves.
+    pub fn iterate_keys(&self) -> impl Iterator<Item = (Key, &[V])> {
+        let mut stack = vec![self];
+        let leaves = std::iter::from_fn(move || {
+            loop {
+                match &*stack.pop()?.node {
+                    Node::Leaf(leaf) => return Some(leaf),
+                    Node::Branch { children, .. } => stack.extend(children.iter().rev()),
+                }
+            }
+        });
+        leaves.flat_map(|leaf| {
+            (leaf.keys.iter().enumerate()).map(|(index, &key)| {
+                (
+                    key,
+                    &leaf.values[leaf.get_offset(index)..leaf.get_offset(index + 1)],
+                )
+            })
+        })
+    }
+
     /// `range` must not be empty.
     pub fn count_pairs(&self, range: &KeyRange) -> usize {
         match &*self.node {

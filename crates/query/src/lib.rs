@@ -39,7 +39,10 @@ use liveshard_storage::View;
 
 pub use batch_reader::reserve_parsing_memory;
 pub use examples::{ExampleRequest, search_by_examples, sum_weighted_vectors};
-pub use facets::{FacetCounts, count_facet_values, estimate_facet_bytes, merge_facet_counts};
+pub use facets::{
+    FacetCounts, PartialFacets, count_facet_values, count_frequent_values, estimate_facet_bytes,
+    merge_facet_counts,
+};
 pub use field_order::{OrderRequest, compare_ordered_records, merge_ordered_records, order_points};
 pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};

@@ -7,8 +7,8 @@ use liveshard_model::{
     Record, Result, ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
 };
 use liveshard_query::{
-    self as query, ExampleRequest, FacetCounts, GroupedViews, OrderRequest, PartialPage,
-    PartialSample, SampleRequest, ValueRules,
+    self as query, ExampleRequest, FacetCounts, GroupedViews, OrderRequest, PartialFacets,
+    PartialPage, PartialSample, SampleRequest, ValueRules,
 };
 use liveshard_runtime::Runtime;
 use liveshard_transport::TrafficClass;
@@ -118,7 +118,7 @@ impl ReadOperation for OrderPoints {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CountFacets {
     pub filter: Filter,
     pub key: JsonPath,
@@ -142,6 +142,42 @@ impl ReadOperation for CountFacets {
             &self.key,
             self.field_type,
             ValueRules::V1,
+        )
+        .await
+    }
+}
+
+/// Needs cluster version 4. See `query::count_frequent_values`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountFrequentFacets {
+    pub facets: CountFacets,
+    pub read_count: usize,
+}
+
+impl ReadOperation for CountFrequentFacets {
+    const NAME: &'static str = "node.count_frequent_facets";
+    type Output = PartialFacets;
+
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        // The merge copies them.
+        size.add_memory_bytes(2 * size_of_val(&*output.term_counts));
+        CountFacets::measure_output(&output.counts, size)
+    }
+
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
+        let CountFacets {
+            filter,
+            key,
+            field_type,
+        } = &self.facets;
+        query::count_frequent_values(
+            runtime,
+            views,
+            filter,
+            key,
+            *field_type,
+            ValueRules::V2,
+            self.read_count,
         )
         .await
     }

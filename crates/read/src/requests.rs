@@ -3,19 +3,27 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use liveshard_model::{
-    FacetHit, FacetRequest, FieldType, Filter, PointId, Projection, Record, ScrollPage,
-    ScrollRequest, ShardId, Statistics,
+    ClusterVersion, FacetHit, FacetRequest, FieldType, Filter, PointId, Projection, Record,
+    ScrollPage, ScrollRequest, ShardId, Statistics,
 };
-use liveshard_query::{merge_facet_counts, merge_retrieved_records, merge_scroll_pages};
+use liveshard_query::{
+    PartialFacets, merge_facet_counts, merge_retrieved_records, merge_scroll_pages,
+};
 use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::Pool;
 use liveshard_shard_map::Collection;
 
 use crate::{
     fan_out::{read_all_shards, read_shards},
-    operations::{CollectStatistics, Count, CountFacets, CountUuidFacets, Retrieve, Scroll},
+    operations::{
+        CollectStatistics, Count, CountFacets, CountFrequentFacets, CountUuidFacets, Retrieve,
+        Scroll,
+    },
     shard_reader::ShardReader,
 };
+
+/// Each node reads the values of at least this many terms of a facet, which takes about 1 ms.
+const MIN_FACET_READ_COUNT: usize = 512;
 
 pub async fn retrieve_points(
     reader: &ShardReader,
@@ -87,6 +95,8 @@ pub async fn count_points(
         .sum())
 }
 
+/// First reads only the values that are frequent on some node. If another one ties with a hit or
+/// exceeds it, counts again and reads all.
 pub async fn count_facets(
     reader: &ShardReader,
     resolved: ResolvedCollection,
@@ -97,12 +107,27 @@ pub async fn count_facets(
         filter: request.filter,
         key: request.key,
     };
+    let merge_outputs = async |outputs| {
+        let job = move || merge_facet_counts(outputs, request.limit);
+        reader.runtime.run_blocking(Pool::Query, job).await
+    };
+    if reader.runtime.get_cluster_version() >= ClusterVersion::V4 {
+        let operation = CountFrequentFacets {
+            facets: operation.clone(),
+            read_count: (2 * request.limit).max(MIN_FACET_READ_COUNT),
+        };
+        if let Some(hits) =
+            merge_outputs(read_all_shards(reader, &resolved, operation).await?).await?
+        {
+            return Ok(hits);
+        }
+    }
     let outputs = match operation.field_type == FieldType::Uuid {
         true => read_all_shards(reader, &resolved, CountUuidFacets(operation)).await?,
         false => read_all_shards(reader, &resolved, operation).await?,
     };
-    let job = move || merge_facet_counts(outputs, request.limit);
-    Ok(reader.runtime.run_blocking(Pool::Query, job).await?)
+    let hits = merge_outputs(outputs.into_iter().map(PartialFacets::from).collect()).await?;
+    Ok(hits.expect("the outputs have every value"))
 }
 
 pub async fn read_statistics(

@@ -12,8 +12,8 @@ use liveshard_transport::Transport;
 use crate::{
     in_flight_limit::InFlightLimit,
     operations::{
-        CollectStatistics, Count, CountFacets, CountUuidFacets, FindIds, FindVersions, OrderPoints,
-        ReadOperation, Retrieve, Sample, Scroll, SearchByExamples,
+        CollectStatistics, Count, CountFacets, CountFrequentFacets, CountUuidFacets, FindIds,
+        FindVersions, OrderPoints, ReadOperation, Retrieve, Sample, Scroll, SearchByExamples,
     },
     remote_part::{RemoteParts, register_part_handler},
     serving::ReadServer,
@@ -54,6 +54,7 @@ impl ShardReader {
         reader.register_operation::<Count>();
         reader.register_operation::<OrderPoints>();
         reader.register_operation::<CountFacets>();
+        reader.register_operation::<CountFrequentFacets>();
         reader.register_operation::<CountUuidFacets>();
         reader.register_operation::<Sample>();
         reader.register_operation::<SearchByExamples>();

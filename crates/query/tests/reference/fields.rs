@@ -84,22 +84,25 @@ pub async fn check_facets(
                 value,
                 point_count: count as u64,
             });
-        let (path, mut results) = (key.parse().unwrap(), Vec::new());
-        for views in split_views(views) {
-            let counts = count_facet_values(
-                &collection.runtime,
-                &views,
-                filter,
-                &path,
-                field_type,
-                ValueRules::V2,
-            );
-            results.push(counts.await.unwrap());
+        let (path, expected) = (key.parse().unwrap(), expected.collect_vec());
+        for read_count in [1, LIMIT, LIMIT + 2, 10 * LIMIT, usize::MAX] {
+            let mut results = Vec::new();
+            for views in split_views(views) {
+                let counts = count_frequent_values(
+                    &collection.runtime,
+                    &views,
+                    filter,
+                    &path,
+                    field_type,
+                    ValueRules::V2,
+                    read_count,
+                );
+                results.push(counts.await.unwrap());
+            }
+            match merge_facet_counts(results, LIMIT).unwrap() {
+                Some(hits) => assert_eq!(hits, expected, "{filter:?}"),
+                None => assert!(read_count < usize::MAX),
+            }
         }
-        assert_eq!(
-            merge_facet_counts(results, LIMIT),
-            Ok(expected.collect()),
-            "{filter:?}"
-        );
     }
 }

@@ -220,6 +220,35 @@ fn reads_of_a_large_array_need_no_tree() {
 }
 
 #[test]
+fn facet_reads_only_the_values_of_frequent_terms() {
+    let payloads = (0..40).map(|index| json!({"number": [index % 2, 100 + index]}));
+    run_test(payloads, async |_, runtime, views| {
+        let (filter, key) = (Filter::default(), "number".parse().unwrap());
+        let count_values = async || {
+            let facets = count_frequent_values(
+                runtime,
+                views,
+                &filter,
+                &key,
+                FieldType::Integer,
+                ValueRules::V2,
+                3,
+            );
+            let facets = facets.await.unwrap();
+            assert_eq!(facets.term_counts.len(), 39);
+            vec![facets]
+        };
+        let hits = merge_facet_counts(count_values().await, 2)
+            .unwrap()
+            .unwrap();
+        let counts = hits.into_iter().map(|hit| (hit.value, hit.point_count));
+        assert!(counts.eq([0, 1].map(|value| (MatchValue::Integer(value), 20))));
+        // The third hit ties with the terms that were not read.
+        assert_eq!(merge_facet_counts(count_values().await, 3), Ok(None));
+    });
+}
+
+#[test]
 fn facet_of_an_array_field_is_expensive_from_its_start() {
     let payloads = vec![json!({"number": (0..50_000).collect_vec()}); 12];
     run_test(payloads, async |_, runtime, views| {
