@@ -5,6 +5,7 @@ those that the client sees, so they include its own overhead, which the row "ret
 """
 
 import argparse
+import functools
 import statistics
 import time
 from collections.abc import Callable
@@ -42,7 +43,7 @@ def load_catalog(client: QdrantClient, name: str, point_count: int, shard_count:
             size=(len(ids), LATENT_DIMENSION)
         )
         vectors = latents @ axes + random.normal(size=(len(ids), DIMENSION))
-        payloads = [
+        payloads: list[dict[str, Any] | None] = [
             {
                 "brand": f"brand{random.zipf(1.3) % 500}",
                 "model": f"model{random.integers(60_000)}",
@@ -61,14 +62,13 @@ def load_catalog(client: QdrantClient, name: str, point_count: int, shard_count:
 def list_requests(client: QdrantClient, name: str) -> dict[str, Callable[[int], object]]:
     """The argument of each request is the id of the first point that it refers to."""
 
-    def create_filter(key: str, **condition: Any) -> models.Filter:
-        return models.Filter(must=[models.FieldCondition(key=key, **condition)])
+    def create_filter(condition: models.FieldCondition) -> models.Filter:
+        return models.Filter(must=[condition])
 
     def create_circle_filter(radius_meters: float) -> models.Filter:
         center = models.GeoPoint(lat=48, lon=8)
-        return create_filter(
-            "location", geo_radius=models.GeoRadius(center=center, radius=radius_meters)
-        )
+        circle = models.GeoRadius(center=center, radius=radius_meters)
+        return create_filter(models.FieldCondition(key="location", geo_radius=circle))
 
     def create_pairs(first_id: int) -> list[models.ContextPair]:
         ids = [first_id + 1, first_id + 3]
@@ -80,11 +80,10 @@ def list_requests(client: QdrantClient, name: str) -> dict[str, Callable[[int], 
         )
         return query_points(models.RecommendQuery(recommend=examples))
 
-    def query_points(query: Any, **options: Any) -> object:
-        return client.query_points(name, query, limit=LIMIT, **options)
-
-    phrase_filter = create_filter("title", match=models.MatchPhrase(phrase="word2 word3"))
-    price_filter = create_filter("price", range=models.Range(lt=300))
+    query_points = functools.partial(client.query_points, name, limit=LIMIT)
+    phrase = models.MatchPhrase(phrase="word2 word3")
+    phrase_filter = create_filter(models.FieldCondition(key="title", match=phrase))
+    price_filter = create_filter(models.FieldCondition(key="price", range=models.Range(lt=300)))
     return {
         "retrieve": lambda first_id: client.retrieve(name, [first_id]),
         "nearest": query_points,
