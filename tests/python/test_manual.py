@@ -104,6 +104,11 @@ def test_migration(tmp_path: Path, cluster: SecureCluster) -> None:
         source.post("/collections/products/points/delete", json={"points": [7]}).raise_for_status()
         assert "1 extra" in page.run_command("liveshard migrate products --update")
         assert "are equal" in page.run_command("liveshard migrate products --verify")
+        cluster.connect_http(1).delete("/collections/products").raise_for_status()
+        assert "99 missing" in page.run_command("liveshard migrate products --keep-lock")
+        update = {"points": [8], "payload": {"updated_at": "2027-01-10T09:00:00Z"}}
+        source.post("/collections/products/points/payload", json=update).raise_for_status()
+        assert "1 changed" in page.run_command("liveshard migrate products --update --keep-lock")
         assert "is unlocked" in page.run_command("liveshard migrate products --unlock")
     assert count_points(cluster.connect_http(1), "products") == POINT_COUNT - 1
     page.assert_all_commands_ran()

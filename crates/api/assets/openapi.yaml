@@ -123,6 +123,10 @@ paths:
       summary: Refuse restores, and the point and index writes that lack the query parameter `migration_token`.
       parameters:
         - $ref: "#/components/parameters/CollectionName"
+        - name: migration_token
+          in: query
+          description: If given, the request fails unless the current lock has this token.
+          schema: { type: string, format: uuid }
       requestBody:
         required: true
         content:

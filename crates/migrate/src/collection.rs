@@ -28,6 +28,19 @@ pub enum PointId {
     Uuid(Uuid),
 }
 
+/// `start_id` is inclusive and `end_id` is exclusive. `None` is unbounded.
+#[derive(Clone, Copy)]
+pub struct IdRange {
+    pub start_id: Option<PointId>,
+    pub end_id: Option<PointId>,
+}
+
+impl IdRange {
+    pub fn is_before_end(&self, id: PointId) -> bool {
+        self.end_id.is_none_or(|end_id| id < end_id)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Point {
     pub id: PointId,
@@ -100,6 +113,10 @@ struct UpsertRequest<'a> {
     points: &'a [Box<RawValue>],
 }
 
+fn create_token_pair(token: MigrationToken) -> (&'static str, String) {
+    ("migration_token", token.to_string())
+}
+
 pub struct RemoteCollection {
     client: RestClient,
     name: String,
@@ -128,10 +145,19 @@ impl RemoteCollection {
             .await
     }
 
-    /// Returns once no write without this collection's token can take effect.
-    pub async fn acquire_lock(&self, source: String) -> Result<()> {
-        let token = self.token.expect("the target has a token");
-        let request = self.build_request(Method::PUT, &["migration"], &[])?;
+    pub fn get_token(&self) -> MigrationToken {
+        self.token.expect("the target has a token")
+    }
+
+    /// Returns once no write without this collection's token can take effect. With a
+    /// `previous_token`, fails unless the lock has it.
+    pub async fn acquire_lock(
+        &self,
+        source: String,
+        previous_token: Option<MigrationToken>,
+    ) -> Result<()> {
+        let (token, query_pair) = (self.get_token(), previous_token.map(create_token_pair));
+        let request = self.build_request(Method::PUT, &["migration"], query_pair.as_slice())?;
         self.send_request::<Value>(request.json(&MigrationLock { token, source }))
             .await
             .map(drop)
@@ -228,7 +254,19 @@ impl RemoteCollection {
         limit: NonZeroUsize,
         includes_content: bool,
     ) -> Result<Page> {
+        self.scroll_matches(&Value::Null, offset, limit, includes_content)
+            .await
+    }
+
+    pub async fn scroll_matches(
+        &self,
+        filter: &Value,
+        offset: Option<PointId>,
+        limit: NonZeroUsize,
+        includes_content: bool,
+    ) -> Result<Page> {
         let body = json!({
+            "filter": filter,
             "offset": offset,
             "limit": limit,
             "with_payload": includes_content,
@@ -250,6 +288,23 @@ impl RemoteCollection {
             "the scroll from offset {offset:?} is not in ascending id order"
         );
         Ok(page)
+    }
+
+    pub async fn list_ids_in_range(
+        &self,
+        range: IdRange,
+        limit: NonZeroUsize,
+    ) -> Result<Vec<PointId>> {
+        let (mut ids, mut offset) = (Vec::new(), range.start_id);
+        loop {
+            let page = self.scroll_points(offset, limit, false).await?;
+            let page_ids = page.points.iter().map(|point| point.id);
+            ids.extend(page_ids.filter(|&id| range.is_before_end(id)));
+            offset = page.next_page_offset.filter(|&id| range.is_before_end(id));
+            if offset.is_none() {
+                return Ok(ids);
+            }
+        }
     }
 
     pub async fn delete_points(&self, ids: &[PointId]) -> Result<()> {
@@ -280,9 +335,7 @@ impl RemoteCollection {
         subpath: &[&str],
         body: &impl Serialize,
     ) -> Result<()> {
-        let query_pair = self
-            .token
-            .map(|token| ("migration_token", token.to_string()));
+        let query_pair = self.token.map(create_token_pair);
         let request = self
             .build_request(method, subpath, query_pair.as_slice())?
             .json(body);

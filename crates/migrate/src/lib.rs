@@ -9,6 +9,7 @@ mod collection;
 mod comparison;
 mod compatibility;
 mod digest;
+mod filtered_pass;
 mod identity;
 mod indexes;
 mod lock;
@@ -16,6 +17,7 @@ mod marker;
 mod pass;
 mod plan;
 mod points;
+mod range_writer;
 mod schema;
 mod source;
 mod source_reader;
@@ -102,6 +104,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
     )?;
     target.run_command(async |target_client| {
         let (is_verification, is_read_only) = (pass.verify, pass.is_read_only());
+        let is_filtered = pass.filter.is_some();
         let collection = RemoteCollection::new(source_client, &pass.collection);
         let target = RemoteCollection::new(target_client, target_name).with_new_token();
         eprintln!(
@@ -130,7 +133,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
         let summary = migration.run_pass().await?;
         output.print_result(
             &summary,
-            summary.format_report(is_read_only, uncounted_reason.is_some()),
+            summary.format_report(is_read_only, is_filtered, uncounted_reason.is_some()),
         )?;
         summary.check_completeness()?;
         ensure!(

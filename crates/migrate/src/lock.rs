@@ -36,7 +36,8 @@ impl Migration {
     pub async fn lock_target<T>(&self, preparation: impl Future<Output = Result<T>>) -> Result<T> {
         let target = &self.target;
         let previous_lock = target.fetch_lock().await?;
-        let result = match (target.acquire_lock(self.source.collection.get_location())).await {
+        let result = match (target.acquire_lock(self.source.collection.get_location(), None)).await
+        {
             Ok(()) => preparation.await,
             Err(error) => Err(error.context("cannot lock the target")),
         };
@@ -48,7 +49,7 @@ impl Migration {
 
     pub fn report_remaining_lock(&self) {
         eprintln!(
-            "The target may still refuse the writes of other clients. Finish the pass, or run `{}`.",
+            "The target may still refuse the writes of other clients. Finish the migration, or run `{}`.",
             MigrationLock::format_release_command(self.target.get_name())
         );
     }

@@ -1,6 +1,7 @@
 //! The entry in the target's collection metadata that records what `migrate` has left there.
 
 use anyhow::{Context, Result};
+use liveshard_model::MigrationToken;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -20,6 +21,10 @@ pub struct Marker {
     /// The payload indexes that `migrate` has left. While it changes them, both the old and the new ones.
     #[serde(default)]
     pub index_versions: Vec<IndexSchemas>,
+    /// If the lock has one of these tokens, a full pass has ended under it, or under the locks that it
+    /// has replaced without a gap. The target then has no write of another client.
+    #[serde(default)]
+    pub verified_tokens: Vec<MigrationToken>,
 }
 
 impl Marker {

@@ -5,6 +5,7 @@ use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use liveshard_api::dry_run::find_creation_warning;
 use liveshard_cli_support::terminal::escape_text;
+use liveshard_model::JsonObject;
 use serde_json::Value;
 
 use crate::{
@@ -17,6 +18,7 @@ use crate::{
     source_reader::SourceReader,
     staleness::wait_for_current_source,
     summary::Summary,
+    writer::WriteScope,
 };
 
 pub const SOURCE_FAILURE: &str = "cannot read the source collection";
@@ -40,6 +42,13 @@ pub struct PassOptions {
     /// With --update, also revert the writes that other clients have made in the target
     #[arg(long, requires = "update")]
     pub overwrite: bool,
+    /// With --update, copy only the points of the source that match this filter, and the deletions. The previous pass needs --keep-lock
+    #[arg(long, value_name = "JSON", requires = "update", conflicts_with_all = ["overwrite", "dry_run"])]
+    #[arg(value_parser = |text: &str| serde_json::from_str::<JsonObject>(text).map(Value::Object))]
+    pub filter: Option<Value>,
+    /// Leave the target locked against other clients' writes, so that the next pass can have a --filter
+    #[arg(long, conflicts_with_all = ["verify", "dry_run"])]
+    keep_lock: bool,
     /// Only compare both sides, and fail if they differ
     #[arg(long, conflicts_with = "update")]
     pub verify: bool,
@@ -172,19 +181,34 @@ impl Migration {
             summary.record_staleness(staleness);
             summary
         } else {
-            let (mut state, scope) = self
-                .prepare_target(
-                    &synchronizer,
-                    &source_info,
-                    target_info.as_ref(),
-                    creation_request,
-                )
-                .await?;
+            let (mut state, scope) = match &options.filter {
+                Some(filter) => (
+                    self.prepare_filtered_pass(&source_info, target_info.as_ref())
+                        .await?,
+                    WriteScope::Matches(filter),
+                ),
+                None => {
+                    self.prepare_target(
+                        &synchronizer,
+                        &source_info,
+                        target_info.as_ref(),
+                        creation_request,
+                    )
+                    .await?
+                }
+            };
             state.summary.record_staleness(staleness);
             let writes = async {
                 self.synchronize_indexes(&source_info, &mut state).await?;
                 let summary = self.synchronize_points(&synchronizer, state, scope).await?;
-                target.release_lock().await.map(|()| summary)
+                // Without the lock, only a full pass could complete the copy.
+                match options.keep_lock
+                    || (options.filter.is_some() && summary.check_completeness().is_err())
+                {
+                    true => self.report_remaining_lock(),
+                    false => target.release_lock().await?,
+                }
+                anyhow::Ok(summary)
             };
             writes.await.inspect_err(|_| self.report_remaining_lock())?
         };

@@ -5,14 +5,14 @@ use std::{pin::pin, sync::Arc};
 use anyhow::Result;
 use futures::TryStreamExt;
 use liveshard_cli_support::progress::{Progress, Unit};
+use serde_json::Value;
 
 use crate::{
-    collection::PointId,
+    collection::{IdRange, PointId},
     compatibility::report_incompatible_points,
     digest::Digest,
     pass::Migration,
     points::{Difference, Synchronizer},
-    source_reader::IdRange,
     summary::Summary,
 };
 
@@ -41,29 +41,31 @@ impl Migration {
     pub async fn compare_points(&self, synchronizer: &Arc<Synchronizer>) -> Result<Plan> {
         let (mut plan, mut progress) = (Plan::default(), Progress::new(Unit::Points));
         let point_count = self.source.count_points().await?;
-        let tasks = synchronizer.list_ranges(None).map_ok(|(range, ids)| {
-            let synchronizer = synchronizer.clone();
-            let task = tokio::spawn(async move {
-                let Difference {
-                    upserted_points,
-                    target_digest,
-                    last_target_id,
-                    mut summary,
-                    ..
-                } = synchronizer.compare_range(range, &ids).await?;
-                summary.incompatibility_count +=
-                    report_incompatible_points(&synchronizer.schema, upserted_points.values())?;
-                let first_upserted_id = upserted_points.into_keys().next();
-                anyhow::Ok((
-                    range,
-                    target_digest,
-                    summary,
-                    first_upserted_id,
-                    last_target_id,
-                ))
+        let tasks = synchronizer
+            .list_ranges(&Value::Null, None)
+            .map_ok(|(range, ids)| {
+                let synchronizer = synchronizer.clone();
+                let task = tokio::spawn(async move {
+                    let Difference {
+                        upserted_points,
+                        target_digest,
+                        last_target_id,
+                        mut summary,
+                        ..
+                    } = synchronizer.compare_range(range, &ids).await?;
+                    summary.incompatibility_count +=
+                        report_incompatible_points(&synchronizer.schema, upserted_points.values())?;
+                    let first_upserted_id = upserted_points.into_keys().next();
+                    anyhow::Ok((
+                        range,
+                        target_digest,
+                        summary,
+                        first_upserted_id,
+                        last_target_id,
+                    ))
+                });
+                async { task.await? }
             });
-            async { task.await? }
-        });
         let mut results = pin!(tasks.try_buffered(self.options.concurrency.get()));
         while let Some(result) = results.try_next().await? {
             let (range, digest, summary, first_upserted_id, last_target_id) = result;

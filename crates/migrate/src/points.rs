@@ -4,13 +4,15 @@ use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::{Stream, stream};
+use itertools::{EitherOrBoth, Itertools};
 use liveshard_model::VectorSchema;
+use serde_json::Value;
 
 use crate::{
-    collection::{Point, PointId, RemoteCollection},
+    collection::{Consistency, IdRange, Point, PointId, RemoteCollection},
     comparison::are_points_equal,
     digest::{Digest, EMPTY_DIGEST, compute_digest},
-    source_reader::{IdRange, SourceReader},
+    source_reader::SourceReader,
     summary::Summary,
 };
 
@@ -29,6 +31,14 @@ pub struct Difference {
     pub summary: Summary,
 }
 
+impl Difference {
+    fn count_missing_points(mut self) -> Self {
+        self.summary.missing_point_count =
+            self.upserted_points.len() as u64 - self.summary.changed_point_count;
+        self
+    }
+}
+
 pub struct Synchronizer {
     pub source: SourceReader,
     /// `None` in a dry run whose target does not exist.
@@ -40,9 +50,11 @@ pub struct Synchronizer {
 }
 
 impl Synchronizer {
-    /// Covers all ids from `start_id` on, and yields each range with the source's ids, in id order.
-    pub fn list_ranges(
-        &self,
+    /// Covers all ids from `start_id` on, and yields each range with the ids of the source that match
+    /// `filter`, in id order.
+    pub fn list_ranges<'a>(
+        &'a self,
+        filter: &'a Value,
         start_id: Option<PointId>,
     ) -> impl Stream<Item = Result<(IdRange, Vec<PointId>)>> {
         stream::try_unfold(
@@ -51,7 +63,7 @@ impl Synchronizer {
                 if is_finished {
                     return Ok(None);
                 }
-                let listing = self.source.list_ids(start_id, self.batch_size);
+                let listing = self.source.list_ids(filter, start_id, self.batch_size);
                 let (range, ids) = listing.await.context(SOURCE_FAILURE)?;
                 Ok(Some(((range, ids), (range.end_id, range.end_id.is_none()))))
             },
@@ -71,8 +83,48 @@ impl Synchronizer {
                 .await
                 .context(TARGET_FAILURE)?;
         }
-        difference.summary.missing_point_count =
-            difference.upserted_points.len() as u64 - difference.summary.changed_point_count;
+        Ok(difference.count_missing_points())
+    }
+
+    /// Compares only the points with `ids`, which the source need not have.
+    pub async fn compare_listed_points(
+        &self,
+        target: &RemoteCollection,
+        ids: &[PointId],
+    ) -> Result<Difference> {
+        let mut difference = Difference::default();
+        for ids in ids.chunks(self.batch_size.get()) {
+            (self.read_source(ids, &mut difference).await).context(SOURCE_FAILURE)?;
+            let points = target
+                .retrieve_points(ids, &Value::Bool(true), Consistency::One)
+                .await;
+            for point in &points.context(TARGET_FAILURE)? {
+                self.compare_point(point, &mut difference)?;
+            }
+        }
+        Ok(difference.count_missing_points())
+    }
+
+    /// Finds the extra points of `range`, and only counts the missing ones. `ids` are those of the source.
+    pub async fn compare_ids(
+        &self,
+        target: &RemoteCollection,
+        range: IdRange,
+        ids: &[PointId],
+    ) -> Result<Difference> {
+        let target_ids = target.list_ids_in_range(range, self.batch_size).await;
+        let (mut extra_ids, mut unmatched_count) = (Vec::new(), 0);
+        for pair in
+            (ids.iter().copied()).merge_join_by(target_ids.context(TARGET_FAILURE)?, Ord::cmp)
+        {
+            match pair {
+                EitherOrBoth::Left(_) => unmatched_count += 1,
+                EitherOrBoth::Right(id) => extra_ids.push(id),
+                EitherOrBoth::Both(..) => {}
+            }
+        }
+        let mut difference = self.compare_listed_points(target, &extra_ids).await?;
+        difference.summary.unmatched_point_count = unmatched_count;
         Ok(difference)
     }
 
@@ -88,38 +140,43 @@ impl Synchronizer {
         Ok(())
     }
 
-    /// Removes the equal points from `upserted_points`, and records the others of `target`.
     async fn read_target(
         &self,
         target: &RemoteCollection,
         range: IdRange,
         difference: &mut Difference,
     ) -> Result<()> {
-        let (mut offset, summary) = (range.start_id, &mut difference.summary);
+        let mut offset = range.start_id;
         loop {
             let page = target.scroll_points(offset, self.batch_size, true).await?;
             for point in (page.points.iter()).filter(|point| range.is_before_end(point.id)) {
-                let digest = match self.is_read_only {
-                    true => EMPTY_DIGEST,
-                    false => compute_digest(point)?,
-                };
-                difference.target_digest += digest;
-                difference.last_target_id = Some(point.id);
-                match difference.upserted_points.get(&point.id) {
-                    Some(source_point) if are_points_equal(&self.schema, source_point, point) => {
-                        difference.upserted_points.remove(&point.id);
-                        summary.equal_point_count += 1;
-                        continue;
-                    }
-                    Some(_) => summary.changed_point_count += 1,
-                    None => summary.extra_point_count += 1,
-                }
-                difference.replaced_digests.insert(point.id, digest);
+                self.compare_point(point, difference)?;
             }
             offset = page.next_page_offset.filter(|&id| range.is_before_end(id));
             if offset.is_none() {
                 return Ok(());
             }
         }
+    }
+
+    /// Removes `point` of the target from `upserted_points` if it is equal, and otherwise records it.
+    fn compare_point(&self, point: &Point, difference: &mut Difference) -> Result<()> {
+        let digest = match self.is_read_only {
+            true => EMPTY_DIGEST,
+            false => compute_digest(point)?,
+        };
+        difference.target_digest += digest;
+        difference.last_target_id = Some(point.id);
+        match difference.upserted_points.get(&point.id) {
+            Some(source_point) if are_points_equal(&self.schema, source_point, point) => {
+                difference.upserted_points.remove(&point.id);
+                difference.summary.equal_point_count += 1;
+                return Ok(());
+            }
+            Some(_) => difference.summary.changed_point_count += 1,
+            None => difference.summary.extra_point_count += 1,
+        }
+        difference.replaced_digests.insert(point.id, digest);
+        Ok(())
     }
 }

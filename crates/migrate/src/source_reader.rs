@@ -9,7 +9,7 @@ use liveshard_runtime::Backoff;
 use serde_json::{Value, json, value::to_raw_value};
 
 use crate::{
-    collection::{Consistency, Point, PointId},
+    collection::{Consistency, IdRange, Point, PointId},
     comparison::{are_replicas_equal, merge_payloads},
     schema::{list_vectors, parse_vector_schema},
     source::Source,
@@ -18,19 +18,6 @@ use crate::{
 
 /// Replicas also differ while a write is in flight.
 const REREAD_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// `start_id` is inclusive and `end_id` is exclusive. `None` is unbounded.
-#[derive(Clone, Copy)]
-pub struct IdRange {
-    pub start_id: Option<PointId>,
-    pub end_id: Option<PointId>,
-}
-
-impl IdRange {
-    pub fn is_before_end(&self, id: PointId) -> bool {
-        self.end_id.is_none_or(|end_id| id < end_id)
-    }
-}
 
 pub struct SourceReader {
     source: Arc<Source>,
@@ -64,16 +51,17 @@ impl SourceReader {
         })
     }
 
-    /// Returns the range of the next `limit` ids from `start_id`, and those ids.
+    /// Returns the range of the next `limit` matches of `filter` from `start_id`, and their ids.
     pub async fn list_ids(
         &self,
+        filter: &Value,
         start_id: Option<PointId>,
         limit: NonZeroUsize,
     ) -> Result<(IdRange, Vec<PointId>)> {
         let page = self
             .source
             .collection
-            .scroll_points(start_id, limit, false)
+            .scroll_matches(filter, start_id, limit, false)
             .await?;
         let range = IdRange {
             start_id,
@@ -87,15 +75,7 @@ impl SourceReader {
         range: IdRange,
         limit: NonZeroUsize,
     ) -> Result<Vec<PointId>> {
-        let (mut ids, mut offset) = (Vec::new(), range.start_id);
-        loop {
-            let (page_range, page_ids) = self.list_ids(offset, limit).await?;
-            ids.extend(page_ids.into_iter().filter(|&id| range.is_before_end(id)));
-            offset = page_range.end_id.filter(|&id| range.is_before_end(id));
-            if offset.is_none() {
-                return Ok(ids);
-            }
-        }
+        self.source.collection.list_ids_in_range(range, limit).await
     }
 
     /// Reads a point that may have a rounded integer through every named peer, and keeps the exact

@@ -13,11 +13,10 @@ use serde_json::Value;
 use tempfile::NamedTempFile;
 
 use crate::{
-    collection::{Consistency, PointId, RemoteCollection},
+    collection::{Consistency, IdRange, PointId, RemoteCollection},
     digest::{Digest, EMPTY_DIGEST, compute_digest},
     marker::Marker,
     schema::collect_index_schemas,
-    source_reader::IdRange,
     summary::Summary,
 };
 
@@ -71,6 +70,7 @@ impl PassState {
             digest: self.digest,
             is_partial_copy,
             index_versions: vec![collect_index_schemas(target_info)],
+            verified_tokens: Vec::new(),
         }
     }
 

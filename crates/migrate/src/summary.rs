@@ -22,6 +22,9 @@ pub struct Summary {
     /// The parameters and points that liveshard does not support.
     #[serde(default)]
     pub incompatibility_count: u64,
+    /// The points that the target lacks, and that `--filter` has not selected.
+    #[serde(default)]
+    pub unmatched_point_count: u64,
     /// Why reads of the source may have omitted writes that it had acknowledged.
     pub stale_source_reason: Option<String>,
 }
@@ -33,6 +36,7 @@ impl Summary {
         self.changed_point_count += other.changed_point_count;
         self.extra_point_count += other.extra_point_count;
         self.diverged_point_count += other.diverged_point_count;
+        self.unmatched_point_count += other.unmatched_point_count;
         self.incompatibility_count += other.incompatibility_count;
     }
 
@@ -73,11 +77,24 @@ impl Summary {
             "the replicas of the source differ in {} points, which are listed above. Upsert or delete them in Qdrant again, unless the list names another remedy",
             self.diverged_point_count
         );
+        ensure!(
+            self.unmatched_point_count == 0,
+            "the target lacks {} points that --filter has not selected. Unless they were written during this pass, the filter can also miss changes",
+            self.unmatched_point_count
+        );
         Ok(())
     }
 
-    pub fn format_report(&self, is_read_only: bool, has_uncounted_replicas: bool) -> String {
+    pub fn format_report(
+        &self,
+        is_read_only: bool,
+        is_filtered: bool,
+        has_uncounted_replicas: bool,
+    ) -> String {
         let conclusion = match (self.check_completeness().is_ok(), is_read_only) {
+            (true, _) if is_filtered => {
+                "The matches of --filter and the deletions were copied. No other point was compared."
+            }
             (true, _) if !self.has_differences() && has_uncounted_replicas => {
                 "The target equals the replicas of the source that were read."
             }

@@ -3,33 +3,32 @@
 //! The `Marker` and the state file together have the digest of the points that `migrate` has left
 //! in the target. A pass locks the target, and compares it with that digest before its first write.
 
-use std::{path::PathBuf, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use liveshard_cli_support::progress::{Progress, Unit};
 use serde_json::Value;
-use tokio::sync::Mutex;
 
 use crate::{
-    collection::{Consistency, PointId, RemoteCollection},
-    compatibility::report_incompatible_points,
-    digest::{Digest, EMPTY_DIGEST, compute_digest, predict_digest},
+    collection::{Consistency, IdRange, RemoteCollection},
+    digest::{Digest, EMPTY_DIGEST, compute_digest},
     marker::Marker,
     pass::Migration,
-    points::{Difference, SOURCE_FAILURE, Synchronizer, TARGET_FAILURE},
+    points::{Synchronizer, TARGET_FAILURE},
+    range_writer::{Comparison, RangeWriter},
     schema::list_index_changes,
-    source_reader::IdRange,
-    state::{PassState, PendingWrite},
+    state::PassState,
     summary::Summary,
 };
 
 /// The ids that a pass may write.
-pub enum WriteScope {
+pub enum WriteScope<'a> {
     /// All from `PassState::next_offset` on.
     RemainingIds,
     /// `Plan::differing_ranges`.
     Ranges(Vec<IdRange>),
+    /// Those that match this filter in the source, and those that the source lacks.
+    Matches(&'a Value),
 }
 
 /// What is known about the points that `migrate` has left in the target.
@@ -61,7 +60,7 @@ impl Migration {
         source_info: &Value,
         target_info: Option<&Value>,
         mut creation_request: Value,
-    ) -> Result<(PassState, WriteScope)> {
+    ) -> Result<(PassState, WriteScope<'static>)> {
         let Self {
             source,
             target,
@@ -96,7 +95,7 @@ impl Migration {
 
     /// Returns the state file if it belongs to the pass of `marker`. Fails if a pass without
     /// `--update` has nothing to resume.
-    fn load_valid_state(
+    pub fn load_valid_state(
         &self,
         new_state: &PassState,
         marker: Option<&Marker>,
@@ -121,7 +120,7 @@ impl Migration {
         synchronizer: &Arc<Synchronizer>,
         source_info: &Value,
         mut state: PassState,
-    ) -> Result<(PassState, WriteScope)> {
+    ) -> Result<(PassState, WriteScope<'static>)> {
         let Self {
             target, options, ..
         } = self;
@@ -215,7 +214,7 @@ impl Migration {
         state: &mut PassState,
         changes_indexes: bool,
         expected_content: ExpectedContent,
-    ) -> Result<WriteScope> {
+    ) -> Result<WriteScope<'static>> {
         let Self {
             target, options, ..
         } = self;
@@ -246,129 +245,56 @@ impl Migration {
         &self,
         synchronizer: &Arc<Synchronizer>,
         state: PassState,
-        scope: WriteScope,
+        scope: WriteScope<'_>,
     ) -> Result<Summary> {
         let Self {
             source,
             target,
             options,
         } = self;
+        let next_offset = state.next_offset;
         let writer = Arc::new(RangeWriter {
             synchronizer: synchronizer.clone(),
             target: target.clone(),
             state: state.into(),
             state_path: options.state_file.clone(),
+            concurrency: options.concurrency,
+            point_count: source.count_points().await?,
         });
-        let (mut progress, point_count) =
-            (Progress::new(Unit::Points), source.count_points().await?);
-        let ranges = match scope {
+        let list_ranges = |filter, start_id| {
+            let ranges = synchronizer.list_ranges(filter, start_id);
+            ranges.map_ok(|(range, ids)| (range, Some(ids)))
+        };
+        match scope {
             WriteScope::RemainingIds => {
-                let ranges = synchronizer.list_ranges(writer.state.lock().await.next_offset);
-                ranges.map_ok(|(range, ids)| (range, Some(ids))).boxed()
+                let ranges = list_ranges(&Value::Null, next_offset);
+                writer.write_ranges(ranges, Comparison::AllPoints).await?;
             }
             WriteScope::Ranges(ranges) => {
-                stream::iter(ranges).map(|range| Ok((range, None))).boxed()
+                let ranges = stream::iter(ranges).map(|range| Ok((range, None)));
+                writer.write_ranges(ranges, Comparison::AllPoints).await?;
             }
-        };
-        let tasks = ranges.map_ok(|(range, ids)| {
-            let task = tokio::spawn(writer.clone().synchronize_range(range, ids));
-            async move { Ok((range, task.await??)) }
-        });
-        let mut results = tasks.try_buffered(options.concurrency.get());
-        while let Some((range, summary)) = results.try_next().await? {
-            let mut state = writer.state.lock().await;
-            state.complete_range(range);
-            if range.end_id.is_some() {
-                state.summary.add_point_counts(&summary);
-                state.save_state(&options.state_file)?;
-            } else {
-                // A resumed copy compares and counts the last range again.
-                state.save_state(&options.state_file)?;
-                state.summary.add_point_counts(&summary);
+            WriteScope::Matches(filter) => {
+                writer
+                    .write_ranges(list_ranges(filter, None), Comparison::ListedPoints)
+                    .await?;
+                // The target now has every id of the source, so equal counts rule out a deletion.
+                if source.count_points().await? != target.count_points(Consistency::One).await? {
+                    eprintln!("The point counts differ, so all ids are compared.");
+                    writer
+                        .write_ranges(list_ranges(&Value::Null, None), Comparison::Ids)
+                        .await?;
+                }
             }
-            progress.show_progress(state.summary.count_compared_points(), point_count, "");
         }
 
         let mut state = writer.state.lock().await;
         Marker::update_in_target(target, state.pass_id, |marker| {
             (marker.pass_id, marker.digest) = (None, state.digest);
+            marker.verified_tokens = vec![target.get_token()];
         })
         .await?;
         std::fs::remove_file(&options.state_file)?;
         Ok(std::mem::take(&mut state.summary))
-    }
-}
-
-struct RangeWriter {
-    synchronizer: Arc<Synchronizer>,
-    target: Arc<RemoteCollection>,
-    state: Mutex<PassState>,
-    state_path: PathBuf,
-}
-
-impl RangeWriter {
-    /// `ids` are those of the source in `range`, if they have just been listed.
-    async fn synchronize_range(
-        self: Arc<Self>,
-        range: IdRange,
-        ids: Option<Vec<PointId>>,
-    ) -> Result<Summary> {
-        let Synchronizer {
-            source,
-            schema,
-            batch_size,
-            ..
-        } = &*self.synchronizer;
-        let ids = match ids {
-            Some(ids) => ids,
-            None => source
-                .list_ids_in_range(range, *batch_size)
-                .await
-                .context(SOURCE_FAILURE)?,
-        };
-        let difference = self.synchronizer.compare_range(range, &ids).await?;
-        difference.summary.check_compatibility()?;
-        if range.end_id.is_none() {
-            let pass_id = self.state.lock().await.pass_id;
-            Marker::update_in_target(&self.target, pass_id, |marker| {
-                marker.is_partial_copy = false
-            })
-            .await?;
-        }
-        if let Err(error) = self.write_difference(&difference).await {
-            report_incompatible_points(schema, difference.upserted_points.values())?;
-            return Err(error);
-        }
-        Ok(difference.summary)
-    }
-
-    async fn write_difference(&self, difference: &Difference) -> Result<()> {
-        let (points, old_digests) = (&difference.upserted_points, &difference.replaced_digests);
-        let deleted_ids = Vec::from_iter(
-            old_digests
-                .keys()
-                .copied()
-                .filter(|id| !points.contains_key(id)),
-        );
-        let mut writes = Vec::new();
-        for &id in deleted_ids.iter().chain(points.keys()) {
-            writes.push(PendingWrite {
-                id,
-                old_digest: *old_digests.get(&id).unwrap_or(&EMPTY_DIGEST),
-                new_digest: match points.get(&id) {
-                    Some(point) => predict_digest(&self.synchronizer.schema, point)?,
-                    None => EMPTY_DIGEST,
-                },
-            });
-        }
-        {
-            let mut state = self.state.lock().await;
-            state.pending_writes.append(&mut writes);
-            state.save_state(&self.state_path)?;
-        }
-        for ids in deleted_ids.chunks(self.synchronizer.batch_size.get()) {
-            (self.target.delete_points(ids).await).context(TARGET_FAILURE)?;
-        }
-        (self.target.upsert_points(points.values()).await).context(TARGET_FAILURE)
     }
 }

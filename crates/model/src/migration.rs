@@ -35,7 +35,7 @@ impl MigrationLock {
     pub fn to_error(&self, collection_name: &str) -> Error {
         Error::InvalidInput(format!(
             "Collection `{collection_name}` is locked by a migration from {}, and refuses other \
-             writes until that pass ends. If the pass was abandoned, run `{}`",
+             writes until its last pass ends. If it was abandoned, run `{}`",
             self.source,
             Self::format_release_command(collection_name)
         ))
@@ -47,7 +47,13 @@ impl MigrationLock {
 #[async_trait]
 pub trait MigrationService {
     async fn get_migration_lock(&self, name: &str) -> Result<Option<MigrationLock>>;
-    async fn acquire_migration_lock(&self, name: &str, lock: MigrationLock) -> Result<()>;
+    /// With a `previous_token`, replaces only the lock that has it.
+    async fn acquire_migration_lock(
+        &self,
+        name: &str,
+        lock: MigrationLock,
+        previous_token: Option<MigrationToken>,
+    ) -> Result<()>;
     /// Without a `token`, releases any lock.
     async fn release_migration_lock(&self, name: &str, token: Option<MigrationToken>)
     -> Result<()>;

@@ -19,10 +19,18 @@ impl MigrationService for Node {
         Ok(map.get_migration_lock(collection_id).cloned())
     }
 
-    async fn acquire_migration_lock(&self, name: &str, lock: MigrationLock) -> Result<()> {
+    async fn acquire_migration_lock(
+        &self,
+        name: &str,
+        lock: MigrationLock,
+        previous_token: Option<MigrationToken>,
+    ) -> Result<()> {
         lock.validate()?;
-        self.change_lock(name, MigrationCommand::AcquireLock(Tagged(lock)))
-            .await
+        let command = match previous_token {
+            Some(token) => MigrationCommand::ReplaceLock(token, Tagged(lock)),
+            None => MigrationCommand::AcquireLock(Tagged(lock)),
+        };
+        self.change_lock(name, command).await
     }
 
     async fn release_migration_lock(

@@ -13,7 +13,11 @@ pub async fn get_lock(call: Call) -> Result<Option<MigrationLock>> {
 pub async fn acquire_lock(mut call: Call) -> Result<bool> {
     let lock = call.parse_body().await?;
     call.service
-        .acquire_migration_lock(call.get_collection_name(), lock)
+        .acquire_migration_lock(
+            call.get_collection_name(),
+            lock,
+            call.parse_migration_token()?,
+        )
         .await?;
     Ok(true)
 }

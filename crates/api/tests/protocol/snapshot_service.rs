@@ -27,7 +27,7 @@ reject_calls! {
 reject_calls! {
     MigrationService:
     get_migration_lock(&str) -> Option<MigrationLock>;
-    acquire_migration_lock(&str, MigrationLock) -> ();
+    acquire_migration_lock(&str, MigrationLock, Option<MigrationToken>) -> ();
     release_migration_lock(&str, Option<MigrationToken>) -> ();
     write_points_with_token(&str, WriteRequest, MigrationToken) -> u64;
     set_payload_index_with_token(&str, JsonPath, Option<FieldSchema>, MigrationToken) -> ();

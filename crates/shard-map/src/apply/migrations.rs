@@ -23,6 +23,8 @@ pub enum MigrationCommand {
         key: JsonPath,
         schema: Option<FieldSchema>,
     },
+    /// Like `AcquireLock`, but fails unless the lock has this token or the new one.
+    ReplaceLock(MigrationToken, Tagged<MigrationLock>),
 }
 
 impl ShardMap {
@@ -74,7 +76,13 @@ pub fn apply_migration_command(
             map.check_migration_token(collection_id, Some(*token))?;
             return set_payload_index(map, collection_id, key, schema.as_ref());
         }
-        MigrationCommand::AcquireLock(Tagged(lock)) => {
+        MigrationCommand::AcquireLock(Tagged(lock))
+        | MigrationCommand::ReplaceLock(_, Tagged(lock)) => {
+            if let MigrationCommand::ReplaceLock(token, _) = command
+                && current_lock != Some(lock)
+            {
+                map.check_migration_token(collection_id, Some(*token))?;
+            }
             if let Some(other) = current_lock.filter(|other| other.source != lock.source) {
                 return Err(other.to_error(name));
             }

@@ -32,6 +32,7 @@ fn get_map_limit(command: &Command) -> Option<Limit> {
         | Command::Migration(
             _,
             MigrationCommand::AcquireLock(_)
+            | MigrationCommand::ReplaceLock(..)
             | MigrationCommand::SetPayloadIndex {
                 schema: Some(_), ..
             },

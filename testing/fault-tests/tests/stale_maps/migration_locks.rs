@@ -34,7 +34,7 @@ async fn acquire_lock(host: &Host, token: MigrationToken, source: &str) -> Resul
         token,
         source: source.into(),
     };
-    host.run_request(async |node| node.acquire_migration_lock(NAME, lock).await)
+    host.run_request(async |node| node.acquire_migration_lock(NAME, lock, None).await)
         .await
 }
 
