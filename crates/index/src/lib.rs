@@ -15,6 +15,7 @@ mod codes;
 mod encoding;
 mod kernels;
 mod length_lists;
+mod partitioned;
 mod projection;
 mod ranking;
 mod search;
@@ -28,10 +29,11 @@ pub use buffer::PostingBuffer;
 pub use codebook::Codebook;
 pub use encoding::EncodedVector;
 pub use kernels::{MultiQuery, compute_max_sim, compute_score, normalize_vector};
+pub use partitioned::PartitionedPostings;
 pub use search::{
-    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, PointIdLookup, Postings,
-    ProbePlan, ReleasedProbePlan, ScoreEstimate, ScoreScale, SearchScope, ShardPostings,
-    compute_scan_effort, find_candidates, get_row_as_id, try_find_candidates,
+    AbandonReason, AllowedRows, Candidate, CandidateRequest, FilteredRows, LazyFilter,
+    PointIdLookup, Postings, ProbePlan, ReleasedProbePlan, ScoreEstimate, ScoreScale, SearchScope,
+    ShardPostings, compute_scan_effort, find_candidates, get_row_as_id, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

@@ -4,6 +4,7 @@
 //! are empty, so only runs take space, and a bitmap with ranks maps a list to its run.
 
 mod builder;
+mod columns;
 mod run_lists;
 mod validation;
 
@@ -11,6 +12,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use bytes::Bytes;
+use liveshard_payload_index::{EntryBlock, EntryColumns};
 use liveshard_rows::{CACHE_LINE_BYTES, Row, prefetch_address, prefetch_slice};
 use memmap2::{Advice, MmapMut};
 
@@ -18,7 +20,8 @@ use crate::centroids::ListId;
 use crate::codes::CodeLayout;
 use crate::kernels::BLOCK_DIMENSION;
 use crate::{EncodedVector, FormatError};
-pub use builder::SegmentBuilder;
+pub use builder::{SegmentBuilder, build_row_words};
+use columns::SegmentColumns;
 use run_lists::RunLists;
 
 const MAGIC: [u8; 4] = *b"LSPS";
@@ -117,6 +120,7 @@ pub struct Sections<'a> {
     pub entries: &'a [u8],
     /// By ordinal.
     refinements: &'a [u8],
+    columns: Option<&'a EntryColumns>,
     entry_bytes: usize,
     refinement_bytes: usize,
 }
@@ -150,6 +154,42 @@ impl<'a> Sections<'a> {
     #[inline]
     pub fn get_run_entries(&self, run_index: usize) -> Range<usize> {
         self.run_starts[run_index] as usize..self.run_starts[run_index + 1] as usize
+    }
+
+    /// Yields the list, the rows and the entries of each run of `lists`.
+    pub fn iterate_runs(
+        &self,
+        lists: Range<ListId>,
+    ) -> impl Iterator<Item = (ListId, &'a [Row], &'a [u8])> {
+        let [first, end] = [lists.start, lists.end].map(|list| self.run_lists.search_list(list).1);
+        let runs = self.run_lists.slice_runs(first..end).iterate_lists();
+        runs.zip(first..).map(|(list, run_index)| {
+            let indexes = self.get_run_entries(run_index);
+            let bytes = indexes.start * self.entry_bytes..indexes.end * self.entry_bytes;
+            (list, &self.entry_rows[indexes], &self.entries[bytes])
+        })
+    }
+
+    /// Returns the primary and the secondary list of each ordinal.
+    pub fn list_row_lists(&self) -> Vec<[ListId; 2]> {
+        let mut is_primary = vec![false; self.entry_rows.len()];
+        (self.primary_entries.iter()).for_each(|&index| is_primary[index as usize] = true);
+        let mut row_lists = vec![[0; 2]; self.primary_entries.len()];
+        for (run_index, list) in self.run_lists.iterate_lists().enumerate() {
+            for entry_index in self.get_run_entries(run_index) {
+                let ordinal = self.find_ordinal(self.entry_rows[entry_index]);
+                row_lists[ordinal][usize::from(!is_primary[entry_index])] = list;
+            }
+        }
+        row_lists
+    }
+
+    #[inline]
+    pub fn to_block(self) -> EntryBlock<'a> {
+        EntryBlock {
+            rows: self.entry_rows,
+            columns: self.columns,
+        }
     }
 
     #[inline]
@@ -187,6 +227,14 @@ fn find_ordinal(row_words: &[RowWord], row: Row) -> usize {
     find_row_word(row_words, row).get_ordinal(row)
 }
 
+/// Like `Sections::find_ordinal`, for a row that may be absent.
+#[inline]
+pub fn search_ordinal(row_words: &[RowWord], row: Row) -> Option<usize> {
+    let word_indexes = row_words.first()?.word_index..=row_words.last()?.word_index;
+    let word = (word_indexes.contains(&(row / 64))).then(|| find_row_word(row_words, row))?;
+    (word.word_index == row / 64 && word.bits >> (row % 64) & 1 == 1).then(|| word.get_ordinal(row))
+}
+
 /// Returns the word of `row`, or the next one. `row` is within the range of `row_words`.
 #[inline]
 pub fn find_row_word(row_words: &[RowWord], row: Row) -> RowWord {
@@ -203,6 +251,7 @@ pub struct PostingSegment {
     header: Header,
     /// Aligned to a cache line.
     bytes: Bytes,
+    columns: Option<Box<SegmentColumns>>,
 }
 
 impl PostingSegment {
@@ -276,7 +325,11 @@ impl PostingSegment {
         {
             bytes = create_aligned_bytes(bytes.len(), |output| output.copy_from_slice(&bytes));
         }
-        let segment = Self { header, bytes };
+        let segment = Self {
+            header,
+            bytes,
+            columns: None,
+        };
         segment.validate_sections()?;
         Ok(segment)
     }
@@ -297,6 +350,7 @@ impl PostingSegment {
             primary_entries: cast_slice(sections[6]),
             run_lists: RunLists::new(self.header.layout, sections[7]),
             refinements: sections[8],
+            columns: self.columns.as_ref().map(|columns| &columns.entry_columns),
             entry_bytes: self.header.layout.get_entry_bytes(),
             refinement_bytes: self.header.refinement_bytes as usize,
         }
@@ -310,6 +364,16 @@ impl std::fmt::Debug for PostingSegment {
             .field(&self.header)
             .finish()
     }
+}
+
+/// The result is aligned to a cache line.
+pub fn concatenate_aligned<'a>(parts: impl Iterator<Item = &'a [u8]> + Clone) -> Bytes {
+    create_aligned_bytes(parts.clone().map(<[u8]>::len).sum(), |mut output| {
+        for part in parts {
+            let target = output.split_off_mut(..part.len());
+            (target.expect("the output has the size of the parts")).copy_from_slice(part);
+        }
+    })
 }
 
 fn create_aligned_bytes(byte_count: usize, fill_bytes: impl FnOnce(&mut [u8])) -> Bytes {

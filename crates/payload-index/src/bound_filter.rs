@@ -15,7 +15,7 @@ const SPARSE_ROW_RATIO: usize = 2048;
 
 /// A `CompiledFilter` bound to the indexes of one shard.
 pub struct BoundFilter<'a> {
-    expression: Expression<RowTest<'a>>,
+    pub(crate) expression: Expression<RowTest<'a>>,
     is_exact: bool,
     live_rows: &'a RowSet,
 }
@@ -29,6 +29,8 @@ pub struct Estimate {
     pub unverified_count: f64,
     /// The duration of `BoundFilter::find_matches`.
     pub materialization_cost_ns: f64,
+    /// The number of rows that up-to-date `EntryColumns` leave to an exact test.
+    pub undecided_count: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -71,7 +73,9 @@ impl<'a> BoundFilter<'a> {
                 self.expression.estimate_selectivity(threshold, row_count) * row_count as f64
             });
         let (_, cost_ns) = self.plan_materialization();
+        let bounds = (self.expression).estimate_bounds(Threshold::Possible, row_count);
         Estimate {
+            undecided_count: (bounds.0 - bounds.1) * row_count as f64,
             possible_count,
             unverified_count: possible_count - certain_count,
             materialization_cost_ns: cost_ns as f64,

@@ -23,6 +23,8 @@ const MULTIPLE_KEYS: Key = 1;
 #[derive(Clone, Debug)]
 pub struct FieldIndex {
     field_type: FieldType,
+    /// Shared by all states of this index, and by no other index.
+    pub(crate) identity: Arc<()>,
     column: SharedArray<Key, 256>,
     /// The sorted keys of the rows marked `MULTIPLE_KEYS`, which include those whose only key
     /// equals a marker.
@@ -61,6 +63,7 @@ impl FieldIndex {
     pub fn new(field_type: FieldType) -> Self {
         Self {
             field_type,
+            identity: Arc::default(),
             column: SharedArray::default(),
             key_lists: SharedArray::default(),
             postings: PairTree::default(),

@@ -14,7 +14,7 @@ use crate::{
     field_values::{Key, Term, decode_float, decode_integer},
     geo_keys::cover_geo_area,
     pair_tree::KeyRange,
-    row_test::RowTest,
+    row_test::{FieldFlag, RowTest},
 };
 
 /// Terms and ranges are sorted.
@@ -259,8 +259,9 @@ fn encode_range<T: Copy + PartialOrd>(
 
 impl FieldTest {
     pub fn bind_to_index<'a>(&'a self, index: &'a FieldIndex) -> Expression<RowTest<'a>> {
+        let bind_flag = |rows, flag| Expression::Leaf(RowTest::Rows(rows, Some((index, flag))));
         let ranges = match self {
-            Self::IsPopulated => return bind_rows(&index.populated_rows),
+            Self::IsPopulated => return bind_flag(&index.populated_rows, FieldFlag::Populated),
             Self::IsNull => return bind_rows(&index.null_rows),
             Self::IsIncompatible(rules) => {
                 let rows = index.get_incompatible_rows(*rules);
@@ -284,15 +285,13 @@ impl FieldTest {
         if index.partial_rows.is_empty() {
             return test;
         }
-        Expression::require_count(
-            1,
-            vec![test, bind_rows(&index.partial_rows).into_precondition()],
-        )
+        let is_partial = bind_flag(&index.partial_rows, FieldFlag::Partial);
+        Expression::require_count(1, vec![test, is_partial.into_precondition()])
     }
 }
 
 pub(crate) fn bind_rows(rows: &RowSet) -> Expression<RowTest<'_>> {
-    Expression::Leaf(RowTest::Rows(rows))
+    Expression::Leaf(RowTest::Rows(rows, None))
 }
 
 fn complement_keys(sorted_keys: impl Iterator<Item = Key>) -> Vec<KeyRange> {

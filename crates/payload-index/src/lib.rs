@@ -10,6 +10,7 @@
 mod bound_expression;
 mod bound_filter;
 mod compiled_filter;
+mod entry_columns;
 mod expression;
 mod facets;
 mod field_index;
@@ -25,6 +26,9 @@ mod value_rules;
 
 pub use bound_filter::{BoundFilter, Estimate, Matches};
 pub use compiled_filter::CompiledFilter;
+pub use entry_columns::{
+    ColumnEncoder, EntryBlock, EntryColumns, EntryWord, retain_matching_entries,
+};
 pub use facets::{KeyCounts, TermCount, extract_facet_values};
 pub use field_index::{FieldIndex, FieldIndexBuilder};
 pub use field_order::{FieldOrder, Rank};

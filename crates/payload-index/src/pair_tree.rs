@@ -200,6 +200,27 @@ impl<V: Copy + Default + Ord> PairTree<V> {
         })
     }
 
+    /// Returns the key of the pair that has `rank` lower pairs.
+    pub fn find_key_at(&self, mut rank: usize) -> Option<Key> {
+        match &*self.node {
+            Node::Leaf(leaf) => (rank < leaf.values.len()).then(|| {
+                leaf.keys[leaf
+                    .offsets
+                    .partition_point(|&offset| usize::from(offset) <= rank)
+                    - 1]
+            }),
+            Node::Branch { children, .. } => {
+                for child in children {
+                    if rank < child.pair_count {
+                        return child.find_key_at(rank);
+                    }
+                    rank -= child.pair_count;
+                }
+                None
+            }
+        }
+    }
+
     /// `range` must not be empty.
     pub fn count_pairs(&self, range: &KeyRange) -> usize {
         match &*self.node {

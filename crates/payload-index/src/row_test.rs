@@ -26,6 +26,12 @@ pub trait RowSource {
     fn find_row(&self, id: PointId) -> Option<Row>;
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum FieldFlag {
+    Populated,
+    Partial,
+}
+
 pub(crate) enum RowTest<'a> {
     /// The row has a key in one of `ranges`, which are sorted, disjoint and not empty.
     Keys {
@@ -33,7 +39,8 @@ pub(crate) enum RowTest<'a> {
         ranges: Cow<'a, [KeyRange]>,
         posting_count: OnceCell<usize>,
     },
-    Rows(&'a RowSet),
+    /// The second element identifies a set that the codes of a field describe.
+    Rows(&'a RowSet, Option<(&'a FieldIndex, FieldFlag)>),
     Ids {
         ids: &'a BTreeSet<PointId>,
         source: &'a dyn RowSource,
@@ -45,7 +52,7 @@ impl RowTest<'_> {
     pub fn matches_row(&self, row: Row) -> bool {
         match self {
             Self::Keys { index, ranges, .. } => has_key_in_ranges(index.get_keys(row), ranges),
-            Self::Rows(rows) => rows.contains(row),
+            Self::Rows(rows, _) => rows.contains(row),
             Self::Ids { ids, source } => ids.contains(&source.get_id(row)),
         }
     }
@@ -71,7 +78,7 @@ impl RowTest<'_> {
                     .map(|range| index.postings.count_pairs(range))
                     .sum()
             }),
-            Self::Rows(rows) => rows.len(),
+            Self::Rows(rows, _) => rows.len(),
             Self::Ids { ids, .. } => ids.len(),
         }
     }
@@ -96,7 +103,7 @@ impl RowTest<'_> {
                     .iter()
                     .for_each(|range| index.postings.visit_values(range, visit_slice));
             }
-            Self::Rows(rows) => rows.iter().for_each(|row| visit_slice(&[row])),
+            Self::Rows(rows, _) => rows.iter().for_each(|row| visit_slice(&[row])),
             Self::Ids { ids, source } => {
                 ids.iter()
                     .filter_map(|&id| source.find_row(id))
@@ -111,7 +118,7 @@ impl RowTest<'_> {
             Self::Keys { ranges, .. } => {
                 self.get_max_row_count() * POSTING_COST_NS + ranges.len() * LOOKUP_COST_NS
             }
-            Self::Rows(rows) => rows.len() / 64,
+            Self::Rows(rows, _) => rows.len() / 64,
             Self::Ids { ids, .. } => ids.len() * LOOKUP_COST_NS,
         }
     }
@@ -141,7 +148,7 @@ impl RowTest<'_> {
 
     /// Removes the rows that do not match, by intersection or by testing each of them.
     pub fn retain_matches(&self, rows: &mut Bitset) {
-        if let Self::Rows(matches) = self {
+        if let Self::Rows(matches, _) = self {
             rows.intersect_with_row_set(matches);
         } else if self.estimate_cost_ns() < rows.count_rows() * ROW_TEST_COST_NS {
             let mut matches = rows.to_empty();

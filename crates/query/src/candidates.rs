@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_index::{
-    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, ScoreEstimate,
-    SearchScope, ShardPostings, try_find_candidates,
+    AbandonReason, AllowedRows, Candidate, CandidateRequest, FilteredRows, LazyFilter,
+    ScoreEstimate, SearchScope, ShardPostings, try_find_candidates,
 };
 use liveshard_model::SearchEffort;
 use liveshard_payload_index::{PossibleRows, ROW_TEST_COST_NS};
-use liveshard_rows::{Bitset, RowSet};
+use liveshard_rows::{Bitset, Row, RowSet};
 use liveshard_runtime::request_scope::announce_cost;
 use liveshard_storage::{PostingGroup, VectorColumn};
 
@@ -29,6 +29,29 @@ const PROBING_COST_NS: f64 = 150_000.0;
 /// `LAZY_FILTER_COST_NS`, divided by the selectivity.
 const SURPLUS_ROW_COUNT: f64 = 40.0;
 const LAZY_FILTER_COST_NS: f64 = 540.0;
+
+/// An unfiltered search for 10 results among `REFERENCE_ROW_COUNT` rows visits this many entries.
+/// That grows with the fourth root of the rows, and falls with the cube root of the selectivity.
+const VISITED_ENTRY_COUNT: f64 = 10_000.0;
+const REFERENCE_ROW_COUNT: f64 = 200_000.0;
+/// Approximate costs per visited entry: of testing it in the field indexes, of looking it up in a
+/// bitset, and of scoring it although a lazy filter rejects it.
+const EXACT_TEST_COST_NS: f64 = 30.0;
+const BITSET_TEST_COST_NS: f64 = 0.8;
+const REJECTED_CODE_COST_NS: f64 = 6.0;
+/// The approximate cost of applying a filter to the columns of one shard, apart from the entries.
+const SHARD_COLUMN_COST_NS: f64 = 6_000.0;
+
+/// How a search applies its filter. The choice depends only on the points, like the result.
+#[derive(Clone, Copy, PartialEq)]
+enum FilterMethod {
+    /// Finds the matches in the probed lists, through the columns of the postings.
+    Columns,
+    /// Tests the rows whose codes score well. Also stands for a search without a filter.
+    Lazy,
+    /// Computes all matches first.
+    Materialized,
+}
 
 /// The index returns a few candidates per result, so it cannot narrow fewer matches than this.
 const CANDIDATES_PER_RESULT: usize = 4;
@@ -77,11 +100,8 @@ pub(crate) async fn collect_candidates(
     scope: Option<SearchScope>,
     margin_factor: f32,
 ) -> CandidateSet {
-    let mut cost_ns = estimate_probing_cost_ns(selection, request, limit);
-    if !selection.filter.is_empty() {
-        let materialization_cost_ns = selection.estimate.materialization_cost_ns;
-        cost_ns += materialization_cost_ns.min(estimate_lazy_cost_ns(selection, limit));
-    }
+    let (method, filter_cost_ns) = choose_filter_method(selection, request, limit);
+    let mut cost_ns = estimate_probing_cost_ns(selection, request, limit) + filter_cost_ns;
     if let Some(rows) = &matching_rows {
         cost_ns += rows.iter().map(RowSet::len).sum::<usize>() as f64 * CODE_COST_NS;
     }
@@ -102,7 +122,8 @@ pub(crate) async fn collect_candidates(
                 let rows = rows.iter().map(Bitset::from_row_set);
                 planner.search_rows(&rows.map(PossibleRows::Flat).collect_vec())
             }
-            None => match planner.search_lazily() {
+            None if method == FilterMethod::Columns => planner.search_columns(),
+            None => match planner.search_lazily(method) {
                 Err(AbandonReason::FilterTooSelective)
                     if selection.estimate.materialization_cost_ns <= max_cost_ns as f64 =>
                 {
@@ -144,9 +165,59 @@ pub(crate) fn estimate_ranking_cost_ns(
 
 fn estimate_probing_cost_ns(selection: &Selection, request: &SearchRequest, limit: usize) -> f64 {
     let unfiltered_cost_ns = PROBING_COST_NS * estimate_relative_work(request.effort, limit);
-    // `min` ignores the NaN of 0 / 0.
-    (unfiltered_cost_ns / selection.get_selectivity().cbrt())
-        .min(selection.estimate.possible_count * CODE_COST_NS)
+    // A selective filter needs more lists, but leaves fewer codes in each. `min` ignores the NaN of 0 / 0.
+    let list_factor = selection.get_selectivity().cbrt().recip().min(3.0);
+    (unfiltered_cost_ns * list_factor).min(selection.estimate.possible_count * CODE_COST_NS)
+}
+
+/// Returns the cheapest method, and its cost.
+fn choose_filter_method(
+    selection: &Selection,
+    request: &SearchRequest,
+    limit: usize,
+) -> (FilterMethod, f64) {
+    let estimate = selection.estimate;
+    let materialized = (FilterMethod::Materialized, estimate.materialization_cost_ns);
+    match (
+        request.effort == SearchEffort::Exact,
+        selection.filter.is_empty(),
+    ) {
+        (true, _) => return materialized,
+        (false, true) => return (FilterMethod::Lazy, 0.0),
+        (false, false) => {}
+    }
+    let (mut unindexed_count, mut is_changing_codebook) = (0, false);
+    for (_, column) in iterate_columns(selection, request) {
+        unindexed_count += column.get_unindexed_rows().len();
+        is_changing_codebook |= column.get_posting_groups().len() > 1;
+    }
+    let unindexed_cost_ns = (unindexed_count * ROW_TEST_COST_NS) as f64;
+    let lazy_cost_ns = estimate_lazy_cost_ns(selection, limit) + unindexed_cost_ns;
+    let (row_count, selectivity) = (selection.row_count as f64, selection.get_selectivity());
+    let entry_count = (VISITED_ENTRY_COUNT
+        * estimate_relative_work(request.effort, limit)
+        * (row_count / REFERENCE_ROW_COUNT).powf(0.25)
+        / selectivity.cbrt())
+    .min(2.0 * row_count);
+    let column_cost_ns = entry_count * estimate.undecided_count / row_count * EXACT_TEST_COST_NS
+        + selection.views.len() as f64 * SHARD_COLUMN_COST_NS
+        + selection.binding_cost_ns
+        + unindexed_cost_ns;
+    // With few matches, a search scans all of them instead of probing.
+    let bitset_cost_ns = (entry_count * BITSET_TEST_COST_NS).min(estimate.possible_count);
+    let rejection_cost_ns = entry_count * (1.0 - selectivity) * REJECTED_CODE_COST_NS;
+    // The index would list the matches of an estimate this low, however many they are.
+    let min_match_count = limit * CANDIDATES_PER_RESULT + selection.views.len();
+    if column_cost_ns < (materialized.1 + bitset_cost_ns).min(lazy_cost_ns + rejection_cost_ns)
+        && estimate.possible_count > min_match_count as f64
+        && !is_changing_codebook
+    {
+        (FilterMethod::Columns, column_cost_ns)
+    } else if lazy_cost_ns <= materialized.1 {
+        (FilterMethod::Lazy, lazy_cost_ns)
+    } else {
+        materialized
+    }
 }
 
 fn estimate_lazy_cost_ns(selection: &Selection, limit: usize) -> f64 {
@@ -194,36 +265,49 @@ struct GroupRows<'a> {
 }
 
 impl Planner<'_> {
+    fn search_columns(&self) -> Result<CandidateSet, AbandonReason> {
+        let Selection {
+            estimate, views, ..
+        } = self.selection;
+        let filters = self.selection.bind_lazily();
+        let groups = Vec::from_iter(self.iterate_groups().map(|(shard_index, group)| {
+            let rows = FilteredRows::new(
+                group.get_rows(),
+                filters.get_filter(shard_index),
+                self.selection.get_selectivity(),
+                estimate.materialization_cost_ns / views.len() as f64,
+            );
+            (shard_index, group, rows)
+        }));
+        let groups = groups.iter().map(|(shard_index, group, rows)| GroupRows {
+            shard_index: *shard_index,
+            group,
+            rows: AllowedRows::Filtered(rows),
+        });
+        let is_match = |shard_index, row| filters.get_filter(shard_index).is_possible_match(row);
+        Ok(CandidateSet {
+            indexed: self.search_groups(groups, None)?,
+            scanned: self.select_unindexed_rows(is_match),
+        })
+    }
+
     /// Tests the filter only on rows whose codes score well.
-    fn search_lazily(&self) -> Result<CandidateSet, AbandonReason> {
-        let is_filtered = !self.selection.filter.is_empty();
-        let materialization_cost_ns = self.selection.estimate.materialization_cost_ns;
-        let lazy_cost_ns = estimate_lazy_cost_ns(self.selection, self.limit);
-        let unindexed_count: usize = self
-            .columns
-            .iter()
-            .map(|(_, column)| column.get_unindexed_rows().len())
-            .sum();
-        if self.request.effort == SearchEffort::Exact
-            || (is_filtered
-                && lazy_cost_ns + (unindexed_count * ROW_TEST_COST_NS) as f64
-                    > materialization_cost_ns)
-        {
+    fn search_lazily(&self, method: FilterMethod) -> Result<CandidateSet, AbandonReason> {
+        if method == FilterMethod::Materialized {
             return Err(AbandonReason::FilterTooSelective);
         }
+        let is_filtered = !self.selection.filter.is_empty();
+        let materialization_cost_ns = self.selection.estimate.materialization_cost_ns;
         let filters = is_filtered.then(|| self.selection.bind_lazily());
         let is_match = |shard_index, row| {
             filters
                 .as_ref()
                 .is_none_or(|filters| filters.get_filter(shard_index).is_possible_match(row))
         };
-        let groups = self.columns.iter().flat_map(|&(shard_index, column)| {
-            let groups = column.get_posting_groups().iter();
-            groups.map(move |group| GroupRows {
-                shard_index,
-                group,
-                rows: AllowedRows::Shared(group.get_rows()),
-            })
+        let groups = self.iterate_groups().map(|(shard_index, group)| GroupRows {
+            shard_index,
+            group,
+            rows: AllowedRows::Live(group.get_rows()),
         });
         let prefetch_row = |shard_index, row| {
             if let Some(filters) = &filters {
@@ -236,20 +320,30 @@ impl Planner<'_> {
             materialization_cost_ns: materialization_cost_ns as u64,
         };
         let indexed = self.search_groups(groups, is_filtered.then_some(lazy_filter))?;
-        let scanned = self.iterate_unindexed_rows().map(|(shard_index, rows)| {
-            let rows = if is_filtered {
-                rows.iter()
-                    .filter(|&row| is_match(shard_index, row))
-                    .collect()
-            } else {
-                rows.clone()
-            };
-            (shard_index, rows)
-        });
         Ok(CandidateSet {
             indexed,
-            scanned: scanned.collect(),
+            scanned: self.select_unindexed_rows(is_match),
         })
+    }
+
+    fn iterate_groups(&self) -> impl Iterator<Item = (usize, &PostingGroup)> {
+        self.columns.iter().flat_map(|&(shard_index, column)| {
+            (column.get_posting_groups().iter()).map(move |group| (shard_index, group))
+        })
+    }
+
+    fn select_unindexed_rows(&self, is_match: impl Fn(usize, Row) -> bool) -> Vec<(usize, RowSet)> {
+        let select_rows = |(shard_index, rows): (usize, &RowSet)| {
+            let rows = match self.selection.filter.is_empty() {
+                true => rows.clone(),
+                false => rows
+                    .iter()
+                    .filter(|&row| is_match(shard_index, row))
+                    .collect(),
+            };
+            (shard_index, rows)
+        };
+        self.iterate_unindexed_rows().map(select_rows).collect()
     }
 
     fn search_rows(&self, allowed_rows: &[PossibleRows]) -> Result<CandidateSet, AbandonReason> {
@@ -282,11 +376,7 @@ impl Planner<'_> {
         let groups = groups.iter().map(|(shard_index, group, rows)| GroupRows {
             shard_index: *shard_index,
             group,
-            rows: match (rows, &allowed_rows[*shard_index]) {
-                (Some(rows), _) => AllowedRows::Shared(rows),
-                (None, PossibleRows::Flat(rows)) => AllowedRows::Flat(rows),
-                (None, PossibleRows::Listed(rows)) => AllowedRows::Listed(rows),
-            },
+            rows: (rows.as_ref()).map_or((&allowed_rows[*shard_index]).into(), AllowedRows::Shared),
         });
         Ok(CandidateSet {
             indexed: self.search_groups(groups, None)?,

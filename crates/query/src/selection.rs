@@ -301,6 +301,7 @@ fn estimate_matches(views: &Views, filter: &CompiledFilter, row_count: usize) ->
         |get_field: fn(&Estimate) -> f64| samples.iter().map(get_field).sum::<f64>() * scale;
     Estimate {
         possible_count: extrapolate_sum(|sample| sample.possible_count),
+        undecided_count: extrapolate_sum(|sample| sample.undecided_count),
         unverified_count: extrapolate_sum(|sample| sample.unverified_count),
         materialization_cost_ns: extrapolate_sum(|sample| sample.materialization_cost_ns)
             + SHARD_MATERIALIZATION_COST_NS * views.len() as f64,

@@ -159,7 +159,7 @@ async fn main() -> Result<()> {
         .iterate_postings()
         .filter_map(|postings| match postings {
             Postings::Segment(segment) => Some(segment),
-            Postings::Buffer(_) => None,
+            _ => None,
         })
         .collect();
     let start_time = Instant::now();

@@ -1,6 +1,9 @@
 //! State that all replicas of a node share.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use liveshard_model::{Result, SpaceLevel};
 use liveshard_runtime::{MemoryShare, Runtime};
@@ -32,6 +35,7 @@ pub struct StorageContext {
     pub(crate) indexing_permits: Semaphore,
     pub(crate) compaction_permits: Semaphore,
     pub(crate) import_reserved_bytes: AtomicU64,
+    posted_vector_count: AtomicU64,
     codebook_store: CodebookStore,
     space_level: Mutex<SpaceLevel>,
     space_claim: SpaceClaim,
@@ -62,6 +66,7 @@ impl StorageContext {
             indexing_permits: Semaphore::new(options.max_background_jobs),
             compaction_permits: Semaphore::new(options.max_background_jobs),
             import_reserved_bytes: AtomicU64::new(0),
+            posted_vector_count: AtomicU64::new(0),
             space_level: Mutex::default(),
             space_claim: SpaceClaim::default(),
             runtime,
@@ -71,6 +76,15 @@ impl StorageContext {
 
     pub fn get_codebook_store(&self) -> &CodebookStore {
         &self.codebook_store
+    }
+
+    pub(crate) fn count_posted_vectors(&self, vector_count: usize) {
+        (self.posted_vector_count).fetch_add(vector_count as u64, Relaxed);
+    }
+
+    /// The number of encoded vectors that writes have added to the replicas of the node.
+    pub(crate) fn get_posted_vector_count(&self) -> u64 {
+        self.posted_vector_count.load(Relaxed)
     }
 
     /// The size of all memtables, which flushes will add to the disk.

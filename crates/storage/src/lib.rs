@@ -21,6 +21,7 @@ mod memtable_budget;
 mod merge_policy;
 mod options;
 mod point_table;
+mod posting_base;
 mod posting_group;
 mod record_repair;
 mod records;

@@ -22,7 +22,8 @@ pub struct StorageOptions {
     pub max_row_file_rows: u64,
     /// The number of vectors at which the appendable postings are merged into a segment.
     pub posting_buffer_rows: usize,
-    /// Bounds the extra memory and the duration of one merge.
+    /// More rows are moved into partitioned postings. Bounds the extra memory and the duration of
+    /// one merge.
     pub max_segment_rows: usize,
     /// The number of rows in one background read or computation, or in one step of a write.
     pub batch_rows: usize,
@@ -69,7 +70,7 @@ impl StorageOptions {
             checkpoint_interval_bytes: 4 << 10,
             max_row_file_rows: 128,
             posting_buffer_rows: 16,
-            max_segment_rows: 1 << 10,
+            max_segment_rows: 1 << 7,
             batch_rows: 32,
             write_step_bytes: 1 << 9,
             max_background_jobs: 2,

@@ -3,11 +3,21 @@
 use std::sync::Arc;
 
 use liveshard_index::{EncodedVector, PostingBuffer, PostingSegment, Postings};
+use liveshard_payload_index::EntryBlock;
 use liveshard_rows::{Row, RowSet};
 use liveshard_runtime::{Reclaimer, Runtime};
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use tokio::time::Instant;
 
-use crate::{StoredCodebook, VectorColumn};
+use crate::{StoredCodebook, VectorColumn, posting_base::Base};
+
+/// The bounds of `PostingGroup::size_ratio`.
+pub(crate) const MIN_SIZE_RATIO: u64 = 4;
+pub(crate) const MAX_SIZE_RATIO: u64 = 64;
+/// `PostingGroup::size_ratio` is this, divided by the vectors that the node receives per second.
+/// Until the ratio reaches its minimum, merges then take a constant 2% of one core.
+const SIZE_RATIO_RATE: f64 = 32_768.0;
 
 /// Immutable postings. Their memory is freed off the request path.
 pub(crate) struct Segment {
@@ -25,6 +35,15 @@ impl Segment {
             postings: Some(postings),
             rows,
             reclaimer: runtime.get_reclaimer().clone(),
+        })
+    }
+
+    /// `postings` have the same rows.
+    pub fn replace_postings(&self, postings: PostingSegment) -> Arc<Self> {
+        Arc::new(Self {
+            postings: Some(postings),
+            rows: self.rows.clone(),
+            reclaimer: self.reclaimer.clone(),
         })
     }
 
@@ -49,6 +68,8 @@ pub struct PostingGroup {
     pub(crate) id: u64,
     codebook: Arc<StoredCodebook>,
     pub(crate) rows: RowSet,
+    /// Exists once the segments have exceeded `StorageOptions::max_segment_rows`.
+    pub(crate) base: Option<Arc<Base>>,
     /// In ascending order of row count.
     pub(crate) segments: Arc<Vec<Arc<Segment>>>,
     /// The input of a running merge.
@@ -57,6 +78,13 @@ pub struct PostingGroup {
     /// Whether a live row has moved to another group. The postings still contain that row, so
     /// the group accepts no more rows: if the row returned, they would contain it twice.
     pub(crate) is_draining: bool,
+    /// While columns are being encoded: the rows whose changes they have not seen. It is locked only
+    /// together with the state of the replica.
+    pub(crate) changed_rows: Option<Arc<Mutex<RoaringBitmap>>>,
+    /// Under writes, each segment is more than this many times as large as all smaller ones together.
+    pub(crate) size_ratio: u64,
+    /// The time and the argument of the last `freeze_buffer`.
+    last_freeze: Option<(Instant, u64)>,
 }
 
 impl PostingGroup {
@@ -69,6 +97,10 @@ impl PostingGroup {
             frozen_buffer: PostingBuffer::default(),
             buffer: PostingBuffer::default(),
             is_draining: false,
+            base: None,
+            changed_rows: None,
+            size_ratio: MIN_SIZE_RATIO,
+            last_freeze: None,
         }
     }
 
@@ -87,7 +119,84 @@ impl PostingGroup {
             .segments
             .iter()
             .map(|segment| Postings::Segment(segment.get_postings()));
-        segments.chain(self.iterate_buffers().map(Postings::Buffer))
+        (self
+            .base
+            .iter()
+            .map(|base| Postings::Partitioned(base.get_postings())))
+        .chain(segments)
+        .chain(self.iterate_buffers().map(Postings::Buffer))
+    }
+
+    /// Yields the blocks that can have columns, the oldest last, and whether each is a part of the base.
+    pub(crate) fn iterate_blocks(&self) -> impl Iterator<Item = (EntryBlock<'_>, bool)> {
+        let parts = (self.base.iter()).flat_map(|base| base.get_postings().iterate_blocks());
+        (self.segments.iter())
+            .map(|segment| (segment.get_postings().to_block(), false))
+            .chain(parts.map(|block| (block, true)))
+    }
+
+    /// Returns the numbers of rows and of bytes of the base and the segments.
+    pub(crate) fn measure_merged_postings(&self) -> (u64, u64) {
+        let segment_sizes = self.segments.iter().map(|segment| {
+            let byte_count = segment.get_postings().get_resident_bytes();
+            (segment.get_row_count(), byte_count)
+        });
+        (self
+            .base
+            .iter()
+            .map(|base| (base.get_row_count(), base.resident_bytes)))
+        .chain(segment_sizes)
+        .fold((0, 0), |sums, size| {
+            (sums.0 + size.0, sums.1 + size.1 as u64)
+        })
+    }
+
+    /// Makes searches ignore what the columns have for `row`. It must precede the publication of any
+    /// change of the row's field values, and of its removal from the group.
+    pub(crate) fn mark_row_changed(&self, row: Row) {
+        if let Some(rows) = &self.changed_rows {
+            rows.lock().insert(row);
+        }
+        for segment in self.segments.iter() {
+            segment.get_postings().mark_row_changed(row);
+        }
+        if let Some(base) = &self.base {
+            base.get_postings().mark_row_changed(row);
+        }
+    }
+
+    /// Starts a merge of the buffer. `vector_count` counts the vectors that the node has received.
+    pub(crate) fn freeze_buffer(&mut self, vector_count: u64) {
+        self.frozen_buffer = std::mem::take(&mut self.buffer);
+        let previous = self.last_freeze.replace((Instant::now(), vector_count));
+        if let Some((time, previous_count)) = previous
+            && self.frozen_buffer.get_row_count() > 0
+        {
+            let rate = (vector_count - previous_count) as f64 / time.elapsed().as_secs_f64();
+            self.size_ratio =
+                ((SIZE_RATIO_RATE / rate) as u64).clamp(MIN_SIZE_RATIO, MAX_SIZE_RATIO);
+        }
+    }
+
+    /// Copies those of `rows` that are live in the group.
+    pub(crate) fn extract_postings(&self, rows: &RoaringBitmap) -> PostingSegment {
+        let segments = (self.segments.iter()).filter(|segment| !segment.rows.is_disjoint(rows));
+        // Each entry of a segment is tested, which is slower in a compressed bitmap.
+        let selected_rows = RowSet::from_iter(rows);
+        let postings = self.merge_postings(&Vec::from_iter(segments.cloned()), |row| {
+            selected_rows.contains(row)
+        });
+        let Some(base) = self
+            .base
+            .as_ref()
+            .filter(|base| !base.rows.is_disjoint(rows))
+        else {
+            return postings;
+        };
+        let mut base_rows = Vec::from_iter(rows & &*base.rows);
+        base_rows.retain(|&row| self.rows.contains(row));
+        let base_postings = base.get_postings().to_segment(&base_rows);
+        PostingSegment::merge_segments(&[&base_postings, &postings], |_| true)
     }
 
     pub(crate) fn iterate_buffers(&self) -> impl Iterator<Item = &PostingBuffer> {

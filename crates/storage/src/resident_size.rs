@@ -23,9 +23,10 @@ impl View {
 
 fn estimate_column_bytes(column: &VectorColumn) -> u64 {
     let (mut segment_row_count, mut segment_bytes) = (0, 0);
-    for segment in (column.groups.iter()).flat_map(|group| group.segments.iter()) {
-        segment_row_count += segment.get_row_count();
-        segment_bytes += segment.get_postings().as_bytes().len() as u64;
+    for group in &column.groups {
+        let (row_count, byte_count) = group.measure_merged_postings();
+        segment_row_count += row_count;
+        segment_bytes += byte_count;
     }
     for part in column.get_sparse_index().get_parts() {
         segment_row_count += part.get_segment().get_rows().len() as u64;

@@ -111,6 +111,7 @@ impl State {
                 .context
                 .get_codebook_store()
                 .get_codebook(codebook_hash);
+            self.context.count_posted_vectors(vectors.len());
             let column = self.get_view_mut().get_column_mut(column_index);
             column.attach_vectors(codebook.as_ref(), vectors);
         }
@@ -173,6 +174,7 @@ impl State {
     /// Keeps the row, and so its vectors and postings.
     fn replace_payload(&mut self, update: FieldUpdate, version: u64) {
         self.get_view_mut().points.set_version(update.row, version);
+        self.view.mark_fields_changed(update.row);
         self.remove_record(PAYLOAD_LOG_NUMBER, update.row);
         self.append_payload(update);
     }

@@ -227,7 +227,10 @@ impl VectorColumn {
             self.sparse_postings.index.remove_row(row);
         }
         self.groups.retain_mut(|group| {
-            group.is_draining |= group.rows.remove(row) && self.rows.contains(row);
+            if group.rows.remove(row) {
+                group.is_draining |= self.rows.contains(row);
+                group.mark_row_changed(row);
+            }
             !group.rows.is_empty()
         });
     }

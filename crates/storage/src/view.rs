@@ -212,6 +212,12 @@ impl View {
         iter::once(&self.payloads).chain(self.columns.iter().map(|column| &column.log))
     }
 
+    /// Must accompany every change of the field values of a live row.
+    pub(crate) fn mark_fields_changed(&self, row: Row) {
+        let groups = self.columns.iter().flat_map(|column| &column.groups);
+        groups.for_each(|group| group.mark_row_changed(row));
+    }
+
     pub(crate) fn get_log_mut(&mut self, log_number: usize) -> &mut RecordLog {
         match log_number.checked_sub(1) {
             None => &mut self.payloads,

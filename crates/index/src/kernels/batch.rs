@@ -58,6 +58,27 @@ impl<'a> RecordBatch<'a> {
         });
     }
 
+    /// Appends record `first_index + i` of `array` for each bit `i` of `mask`. It decodes four bits
+    /// at a time, so that few branches depend on `mask`.
+    #[inline(always)]
+    pub fn push_selected(&mut self, array: &'a [u8], first_index: usize, mut mask: u64) {
+        let (record_bytes, span) = (self.record_bytes, 64 - mask.leading_zeros() as usize);
+        let records = &array[first_index * record_bytes..][..span * record_bytes];
+        let len = self.len() + mask.count_ones() as usize;
+        loop {
+            self.addresses.extend_from_slice(&[(); 4].map(|()| {
+                let offset = mask.trailing_zeros() as usize * record_bytes;
+                mask &= mask.wrapping_sub(1);
+                records.as_ptr().wrapping_add(offset)
+            }));
+            if mask == 0 {
+                break;
+            }
+        }
+        // This restores the invariant.
+        self.addresses.truncate(len);
+    }
+
     #[inline(always)]
     pub fn get_record(&self, index: usize) -> &'a [u8] {
         self.iterate_records(index..index + 1)

@@ -1,5 +1,6 @@
 //! Candidate search over all local postings of a request.
 
+mod allowed_rows;
 mod centroid_range;
 mod effort;
 mod neighborhood;
@@ -19,7 +20,8 @@ use liveshard_model::{Distance, PointId, SearchEffort};
 use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
-use crate::{Codebook, PostingBuffer, PostingSegment, compute_score};
+use crate::{Codebook, PartitionedPostings, PostingBuffer, PostingSegment, compute_score};
+pub use allowed_rows::{AllowedRows, FilteredRows};
 pub use effort::Effort;
 use plan::ListRanking;
 pub use plan::{ProbePlan, ReleasedProbePlan};
@@ -27,7 +29,6 @@ use pool::Pool;
 pub use probe::compute_scan_effort;
 use probe::{ProbeOutcome, Prober};
 use scanner::Scanner;
-pub use sources::AllowedRows;
 
 /// Widens the calibrated error bounds, for the kinds of query that calibration averages out. A
 /// search below the default effort accepts their misses.
@@ -44,6 +45,7 @@ const MAX_UNREFINED_MATCH_COUNT: usize = 20_000;
 pub enum Postings<'a> {
     Segment(&'a PostingSegment),
     Buffer(&'a PostingBuffer),
+    Partitioned(&'a PartitionedPostings),
 }
 
 /// All postings of one shard under the searched codebook. No row is in two of them.

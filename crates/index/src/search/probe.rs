@@ -335,7 +335,9 @@ impl<'a, 'b> Prober<'a, 'b> {
         let entry_ns = self.estimate_entry_ns();
         let list_count = self.scanner.codebook.get_list_count() as f32;
         let match_count = self.scanner.sources.match_count as f32;
-        match_count * (SCANNED_ROW_NS + entry_ns) + entry_ns * list_count.min(3.0 * match_count)
+        match_count * (SCANNED_ROW_NS + entry_ns)
+            + entry_ns * list_count.min(3.0 * match_count)
+            + self.scanner.sources.materialization_cost_ns
     }
 
     fn check_cost(&self, cost_ns: f32) -> Result<(), AbandonReason> {
@@ -355,17 +357,9 @@ impl<'a, 'b> Prober<'a, 'b> {
         let (entry_ns, centroid_ns) = (self.estimate_entry_ns(), 10.0 + dimension / 20.0);
         let list_count = codebook.get_list_count() as f32;
         let entries_per_list = 2.0 * sources.row_count as f32 / list_count;
-        // That of idle shards. The actual count differs between replicas, which must decide alike.
-        let segment_count = sources.shards.len() as f32;
-        let run_ns = if self.scanner.is_prefiltered {
-            25.0
-        } else {
-            10.0
-        };
         let list_ns = 10.0 * centroid_ns
-            + segment_count
-            + run_ns * segment_count.min(entries_per_list)
-            + entries_per_list * (0.8 + sources.get_selectivity() * entry_ns);
+            + sources.estimate_list_ns(entries_per_list)
+            + entries_per_list * sources.get_selectivity() * entry_ns;
         let scan_ns = self.estimate_scan_ns();
         let probing_ns = probe_count.min(list_count) * list_ns;
         if let Some(filter) = self.scanner.filter {

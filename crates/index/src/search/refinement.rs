@@ -4,7 +4,7 @@ use liveshard_rows::{prefetch_address, prefetch_slice};
 
 use super::pool::{Estimate, combine_deviations};
 use super::scanner::Scanner;
-use super::sources::Sources;
+use super::sources::{SourcePostings, Sources};
 use super::{Candidate, ScoreEstimate};
 use crate::codes::{EntryTrailer, RefinementTrailer, read_trailer};
 use crate::kernels::{RecordBatch, sum_selected};
@@ -40,27 +40,47 @@ impl Scanner<'_> {
         sources: &Sources<'a>,
         estimates: &[Estimate],
     ) -> Vec<(&'a [u8], &'a [u8])> {
-        let get_sections =
-            |estimate: &Estimate| &sources.segments[estimate.source_index as usize].sections;
+        let get_sections = |estimate: &Estimate| match &sources.segments
+            [estimate.source_index as usize]
+            .postings
+        {
+            SourcePostings::Segment(sections) => Some(sections),
+            SourcePostings::Partitioned(_) => None,
+        };
         for estimate in estimates {
-            get_sections(estimate).prefetch_row_words(estimate.row);
+            get_sections(estimate).inspect(|sections| sections.prefetch_row_words(estimate.row));
         }
         let find_ordinal = |estimate| {
-            let sections = get_sections(estimate);
+            let sections = get_sections(estimate)?;
             let ordinal = sections.find_ordinal(estimate.row);
             prefetch_address(&sections.primary_entries[ordinal]);
             prefetch_slice(sections.get_refinement(ordinal));
-            (sections, ordinal)
+            Some((sections, ordinal))
         };
         let ordinals: Vec<_> = estimates.iter().map(find_ordinal).collect();
-        (ordinals.into_iter())
-            .map(|(sections, ordinal)| {
+        let mut codes = Vec::from_iter(ordinals.into_iter().map(|location| {
+            location.map_or(Default::default(), |(sections, ordinal)| {
                 (
                     sections.get_primary_entry(ordinal),
                     sections.get_refinement(ordinal),
                 )
             })
-            .collect()
+        }));
+        for (source, source_index) in sources.segments.iter().zip(0..) {
+            let SourcePostings::Partitioned(postings) = source.postings else {
+                continue;
+            };
+            let indexes = Vec::from_iter(
+                (0..estimates.len()).filter(|&index| estimates[index].source_index == source_index),
+            );
+            let records = postings.list_records(indexes.iter().map(|&index| estimates[index].row));
+            (records.iter()).for_each(|(_, record)| prefetch_slice(record.refinement));
+            let entries = postings.locate_entries(&records, 0);
+            for ((index, entry), (_, record)) in indexes.into_iter().zip(entries).zip(records) {
+                codes[index] = (entry, record.refinement);
+            }
+        }
+        codes
     }
 
     pub fn refine_estimates(&self, estimates: &mut [Estimate]) {

@@ -1,14 +1,23 @@
-//! Finds the entries of the probed lists in all segments, and queues them for the scanner.
+//! Finds the entries of the probed lists in all postings, and queues the allowed ones for the scanner.
+//!
+//! Replicas remove deleted rows at different times. If those were queued, they would shift the
+//! scanner's batches and the median probe, and so change the result.
 //!
 //! Each dependent load has a loop of its own over many runs, so that cache misses overlap.
 
 use std::ops::Range;
 
-use liveshard_rows::{CACHE_LINE_BYTES, Row, prefetch_address, prefetch_slice, run_vectorized};
+use liveshard_payload_index::{BoundFilter, EntryWord, retain_matching_entries};
+use liveshard_rows::{
+    CACHE_LINE_BYTES, Row, RowSet, prefetch_address, prefetch_slice, run_vectorized,
+};
 
 use super::AllowedRows;
 use super::scanner::Scanner;
+use super::sources::{ShardSources, SourcePostings};
+use crate::PartitionedPostings;
 use crate::centroids::ListId;
+use crate::segment::Sections;
 
 /// Runs are queued when at least this many were found.
 const MIN_BATCH_LEN: usize = 256;
@@ -18,29 +27,39 @@ const SEGMENT_PREFETCH_DISTANCE: usize = 4;
 /// How many cache lines of entry rows are prefetched ahead.
 const ROW_PREFETCH_LINE_COUNT: usize = 128;
 
-#[derive(Clone, Copy, Default)]
-struct Run {
+#[derive(Clone, Copy)]
+struct Run<'a> {
     probe_index: u32,
-    run_index: u32,
+    /// An index into the blocks of the run's shard.
+    block_index: u32,
+    /// The first entry index of the run and of the next one.
+    bounds: &'a [u32; 2],
+}
+
+impl Run<'_> {
+    #[inline(always)]
+    fn get_entry_indexes(self) -> Range<usize> {
+        self.bounds[0] as usize..self.bounds[1] as usize
+    }
 }
 
 pub struct RunReader {
     /// The number of queued entries of each probe.
     entry_counts: Vec<u32>,
-    runs: Vec<Run>,
-    /// Source indexes, each with its part of `runs`.
-    source_runs: Vec<(u32, Range<usize>)>,
+    /// The probe index and the run index of each run of one segment.
+    segment_runs: Vec<(u32, u32)>,
+    words: Vec<EntryWord>,
+    /// The probe index of each of `words`.
+    word_probes: Vec<u32>,
 }
 
 impl RunReader {
-    pub fn new(scanner: &mut Scanner) -> Self {
-        // Replicas remove deleted rows at different times. If those were queued, they would shift
-        // the scanner's batches and the median probe, and so change the result.
-        scanner.is_prefiltered = scanner.sources.has_excluded_rows;
+    pub fn new(_scanner: &mut Scanner) -> Self {
         Self {
             entry_counts: Vec::new(),
-            source_runs: Vec::with_capacity(scanner.sources.segments.len()),
-            runs: Vec::with_capacity(2 * MIN_BATCH_LEN),
+            segment_runs: Vec::new(),
+            words: Vec::new(),
+            word_probes: Vec::new(),
         }
     }
 
@@ -62,36 +81,49 @@ impl RunReader {
             .count()
     }
 
-    /// Scans `lists`, the newest probes of `scanner`, in all segments.
+    /// Scans `lists`, the newest probes of `scanner`, in all postings.
     pub fn scan_lists(&mut self, scanner: &mut Scanner, lists: &[ListId]) {
-        self.entry_counts
-            .resize(scanner.probe_table.probes.len(), 0);
-        let segments = &scanner.sources.segments;
-        for source in segments.iter().take(SEGMENT_PREFETCH_DISTANCE) {
-            source.sections.prefetch_lists(lists);
-        }
-        for source_index in 0..segments.len() {
-            if let Some(later) = segments.get(source_index + SEGMENT_PREFETCH_DISTANCE) {
-                later.sections.prefetch_lists(lists);
+        let (sources, probe_count) = (scanner.sources, scanner.probe_table.probes.len());
+        self.entry_counts.resize(probe_count, 0);
+        let prefetch_source = |source_index: usize| {
+            if let Some(source) = sources.segments.get(source_index)
+                && let SourcePostings::Segment(sections) = &source.postings
+            {
+                sections.prefetch_lists(lists);
             }
-            run_vectorized(
-                #[inline(always)]
-                || self.find_runs(scanner, source_index as u32, lists),
-            );
-            if self.runs.len() >= MIN_BATCH_LEN || source_index + 1 == segments.len() {
-                if scanner.is_prefiltered {
+        };
+        (0..SEGMENT_PREFETCH_DISTANCE).for_each(prefetch_source);
+        let mut runs = Vec::with_capacity(MIN_BATCH_LEN + 2 * lists.len());
+        // The shards of the batch, each with its part of `runs`.
+        let mut shard_runs = Vec::new();
+        for (shard_index, shard) in sources.shard_sources.iter().enumerate() {
+            let start = runs.len();
+            for source_index in shard.source_indexes.clone() {
+                prefetch_source(source_index + SEGMENT_PREFETCH_DISTANCE);
+                let source = &sources.segments[source_index];
+                let block_index = (source.first_block_index - shard.block_indexes.start) as u32;
+                run_vectorized(
+                    #[inline(always)]
+                    || match &source.postings {
+                        SourcePostings::Segment(sections) => {
+                            self.find_segment_runs(scanner, sections, block_index, lists, &mut runs)
+                        }
+                        SourcePostings::Partitioned(postings) => {
+                            let probes = lists.iter().zip((probe_count - lists.len()) as u32..);
+                            find_partitioned_runs(postings, block_index, probes, &mut runs)
+                        }
+                    },
+                );
+            }
+            shard_runs.push((shard, start..runs.len()));
+            if runs.len() >= MIN_BATCH_LEN || shard_index + 1 == sources.shard_sources.len() {
+                for (shard, indexes) in shard_runs.drain(..) {
                     run_vectorized(
                         #[inline(always)]
-                        || self.queue_allowed_entries(scanner),
-                    );
-                } else {
-                    run_vectorized(
-                        #[inline(always)]
-                        || self.queue_all_entries(scanner),
+                        || self.queue_runs(scanner, shard, &runs[indexes]),
                     );
                 }
-                self.runs.clear();
-                self.source_runs.clear();
+                runs.clear();
             }
         }
         scanner.scan_queued_entries();
@@ -99,20 +131,19 @@ impl RunReader {
 
     /// Appends the runs of `lists` in one segment, iterating over whichever are fewer.
     #[inline(always)]
-    fn find_runs(&mut self, scanner: &Scanner, source_index: u32, lists: &[ListId]) {
+    fn find_segment_runs<'a>(
+        &mut self,
+        scanner: &Scanner,
+        sections: &Sections<'a>,
+        block_index: u32,
+        lists: &[ListId],
+        runs: &mut Vec<Run<'a>>,
+    ) {
         let first_probe_index = scanner.probe_table.probes.len() - lists.len();
-        let sections = scanner.sources.segments[source_index as usize].sections;
-        let start = self.runs.len();
-        self.runs.resize(
-            start + lists.len().min(sections.run_lists.len()),
-            Run::default(),
-        );
-        let (slots, mut count) = (&mut self.runs[start..], 0);
+        (self.segment_runs).resize(self.segment_runs.len().max(lists.len()), (0, 0));
+        let (slots, mut count) = (&mut self.segment_runs[..], 0);
         let mut push_run_if = |is_hit: bool, probe_index: usize, run_index: usize| {
-            slots[count] = Run {
-                probe_index: probe_index as u32,
-                run_index: run_index as u32,
-            };
+            slots[count] = (probe_index as u32, run_index as u32);
             count += usize::from(is_hit);
         };
         if sections.run_lists.len() <= lists.len() {
@@ -127,124 +158,149 @@ impl RunReader {
                 push_run_if(has_run, first_probe_index + offset, run_index);
             }
         }
-        self.runs.truncate(start + count);
-        self.source_runs.push((source_index, start..start + count));
-        for run in &self.runs[start..] {
-            prefetch_address(
-                sections
-                    .run_starts
-                    .as_ptr()
-                    .wrapping_add(run.run_index as usize),
-            );
-            prefetch_address(
-                sections
-                    .run_starts
-                    .as_ptr()
-                    .wrapping_add(run.run_index as usize + 1),
-            );
-        }
+        runs.extend(slots[..count].iter().map(|&(probe_index, run_index)| {
+            let bounds = sections.run_starts[run_index as usize..].first_chunk();
+            create_run(probe_index, block_index, bounds.expect("a run has an end"))
+        }));
     }
 
     #[inline(always)]
-    fn queue_all_entries(&mut self, scanner: &mut Scanner) {
-        let segments = &scanner.sources.segments;
-        for (source_index, runs) in &self.source_runs {
-            let (sections, entry_counts) = (
-                segments[*source_index as usize].sections,
-                &mut self.entry_counts[..],
-            );
-            let runs = self.runs[runs.clone()].iter().map(move |run| {
-                let entry_indexes = sections.get_run_entries(run.run_index as usize);
-                entry_counts[run.probe_index as usize] += entry_indexes.len() as u32;
-                entry_indexes
-            });
-            scanner.queue_runs(*source_index, runs);
-        }
-    }
-
-    #[inline(always)]
-    fn queue_allowed_entries(&mut self, scanner: &mut Scanner) {
-        let segments = &scanner.sources.segments;
-        // The first entry index and the rows of each run.
-        let mut runs = Vec::with_capacity(self.runs.len());
-        for (source_index, indexes) in &self.source_runs {
-            let sections = &segments[*source_index as usize].sections;
-            runs.extend(self.runs[indexes.clone()].iter().map(|run| {
-                let entry_indexes = sections.get_run_entries(run.run_index as usize);
-                (
-                    entry_indexes.start as u32,
-                    &sections.entry_rows[entry_indexes],
-                )
-            }));
-        }
-        let mut later_runs = runs.iter();
-        let mut prefetched_line_count = 0;
-        let count_lines =
-            |entry_count: usize| 1 + entry_count * size_of::<Row>() / CACHE_LINE_BYTES;
-        let mut allowed_entries = Vec::with_capacity(1024);
-        for (source_index, indexes) in &self.source_runs {
-            let allowed_rows = segments[*source_index as usize].allowed_rows;
-            for index in indexes.clone() {
-                while prefetched_line_count < ROW_PREFETCH_LINE_COUNT
-                    && let Some((_, rows)) = later_runs.next()
-                {
-                    prefetch_slice(rows);
-                    prefetched_line_count += count_lines(rows.len());
+    fn queue_runs(&mut self, scanner: &mut Scanner, shard: &ShardSources, runs: &[Run]) {
+        // Each form has a loop of its own.
+        match shard.allowed_rows {
+            AllowedRows::Live(_) if !shard.has_deleted_rows => {
+                let blocks = &scanner.sources.block_entries[shard.block_indexes.clone()];
+                for run in runs {
+                    let entry_indexes = run.get_entry_indexes();
+                    self.entry_counts[run.probe_index as usize] += entry_indexes.len() as u32;
+                    scanner.queue_run(blocks[run.block_index as usize], entry_indexes);
                 }
-                let ((start, rows), old_len) = (runs[index], allowed_entries.len());
-                prefetched_line_count -= count_lines(rows.len());
-                let output = &mut allowed_entries;
-                // Each form has a loop of its own.
-                match allowed_rows {
-                    AllowedRows::Shared(set) => {
-                        append_allowed_entries(start, rows, |row| set.contains(row), output)
-                    }
-                    AllowedRows::Flat(set) => {
-                        append_allowed_entries(start, rows, |row| set.contains(row), output)
-                    }
-                    AllowedRows::Listed(_) => append_allowed_entries(
-                        start,
-                        rows,
-                        |row| allowed_rows.contains(row),
-                        output,
-                    ),
-                }
-                self.entry_counts[self.runs[index].probe_index as usize] +=
-                    (allowed_entries.len() - old_len) as u32;
             }
-            scanner.queue_entries(*source_index, allowed_entries.drain(..));
+            AllowedRows::Live(rows) => self.queue_by_columns(scanner, shard, runs, rows, None),
+            AllowedRows::Filtered(rows) => {
+                self.queue_by_columns(scanner, shard, runs, rows.live_rows, Some(rows.filter))
+            }
+            AllowedRows::Shared(rows) => {
+                self.queue_by_rows(scanner, shard, runs, |row| rows.contains(row))
+            }
+            AllowedRows::Flat(rows) => {
+                self.queue_by_rows(scanner, shard, runs, |row| rows.contains(row))
+            }
+            AllowedRows::Listed(rows) => {
+                self.queue_by_rows(scanner, shard, runs, |row| rows.binary_search(&row).is_ok())
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn queue_by_columns(
+        &mut self,
+        scanner: &mut Scanner,
+        shard: &ShardSources,
+        runs: &[Run],
+        live_rows: &RowSet,
+        filter: Option<&BoundFilter>,
+    ) {
+        self.words.clear();
+        self.word_probes.clear();
+        for run in runs {
+            let [mut start, end] = *run.bounds;
+            while start < end {
+                let len = (end - start).min(64 - start % 64);
+                self.words.push(EntryWord {
+                    bits: u64::MAX >> (64 - len) << (start % 64),
+                    block_index: run.block_index,
+                    word_index: start / 64,
+                });
+                self.word_probes.push(run.probe_index);
+                start += len;
+            }
+        }
+        let blocks = &scanner.sources.blocks[shard.block_indexes.clone()];
+        retain_matching_entries(live_rows, filter, blocks, &mut self.words);
+        let mut count = 0;
+        for index in 0..self.words.len() {
+            let word = self.words[index];
+            self.entry_counts[self.word_probes[index] as usize] += word.bits.count_ones();
+            self.words[count] = word;
+            count += usize::from(word.bits != 0);
+        }
+        let blocks = &scanner.sources.block_entries[shard.block_indexes.clone()];
+        for word in &self.words[..count] {
+            let first_index = 64 * word.word_index as usize;
+            scanner.queue_selected(blocks[word.block_index as usize], first_index, word.bits);
+        }
+    }
+
+    /// The tests fill bit masks, so that few branches depend on the rows.
+    #[inline(always)]
+    fn queue_by_rows(
+        &mut self,
+        scanner: &mut Scanner,
+        shard: &ShardSources,
+        runs: &[Run],
+        is_allowed: impl Fn(Row) -> bool,
+    ) {
+        let blocks = &scanner.sources.blocks[shard.block_indexes.clone()];
+        let block_entries = &scanner.sources.block_entries[shard.block_indexes.clone()];
+        let get_rows = |run: &Run| &blocks[run.block_index as usize].rows[run.get_entry_indexes()];
+        let count_lines = |rows: &[Row]| 1 + size_of_val(rows) / CACHE_LINE_BYTES;
+        let push_bit = |mask: u64, &row: &Row| 2 * mask + u64::from(is_allowed(row));
+        let (mut later_rows, mut prefetched_line_count) = (runs.iter().map(get_rows), 0);
+        for run in runs {
+            while prefetched_line_count < ROW_PREFETCH_LINE_COUNT
+                && let Some(rows) = later_rows.next()
+            {
+                prefetch_slice(rows);
+                prefetched_line_count += count_lines(rows);
+            }
+            let rows = get_rows(run);
+            prefetched_line_count -= count_lines(rows);
+            for (chunk_index, rows) in rows.chunks(64).enumerate() {
+                let (groups, tail) = rows.as_chunks::<8>();
+                let mut mask = tail.iter().rfold(0, push_bit);
+                for group in groups.iter().rev() {
+                    mask = group.iter().rfold(mask, push_bit);
+                }
+                self.entry_counts[run.probe_index as usize] += mask.count_ones();
+                let first_index = run.bounds[0] as usize + 64 * chunk_index;
+                scanner.queue_selected(block_entries[run.block_index as usize], first_index, mask);
+            }
         }
     }
 }
 
-/// Appends the indexes of the allowed entries of the run that begins at entry `start`. The tests
-/// fill bit masks, which are decoded four bits at a time, so that few branches depend on `rows`.
 #[inline(always)]
-fn append_allowed_entries(
-    mut start: u32,
-    rows: &[Row],
-    is_allowed: impl Fn(Row) -> bool,
-    output: &mut Vec<u32>,
+fn create_run(probe_index: u32, block_index: u32, bounds: &[u32; 2]) -> Run<'_> {
+    prefetch_address(&bounds[0]);
+    prefetch_address(&bounds[1]);
+    Run {
+        probe_index,
+        block_index,
+        bounds,
+    }
+}
+
+/// Appends a run, which may be empty, for each level and each list of `probes`.
+#[inline(always)]
+fn find_partitioned_runs<'a, 'b>(
+    postings: &'a PartitionedPostings,
+    mut block_index: u32,
+    probes: impl Iterator<Item = (&'b ListId, u32)>,
+    runs: &mut Vec<Run<'a>>,
 ) {
-    for rows in rows.chunks(64) {
-        let push_bit = |mask: u64, &row: &Row| 2 * mask + u64::from(is_allowed(row));
-        let (blocks, tail) = rows.as_chunks::<8>();
-        let mut mask = tail.iter().rfold(0, push_bit);
-        for block in blocks.iter().rev() {
-            mask = block.iter().rfold(mask, push_bit);
+    let ranges = Vec::from_iter(postings.get_entry_parts().iter().map(|parts| {
+        block_index += parts.len() as u32;
+        (&parts[..], block_index - parts.len() as u32)
+    }));
+    for (&list, probe_index) in probes {
+        let (parts, first_block_index) = ranges[postings.get_range_index(list)];
+        for (part, block_index) in parts.iter().zip(first_block_index..) {
+            runs.push(create_run(
+                probe_index,
+                block_index,
+                part.get_run_bounds(list),
+            ));
         }
-        let len = output.len() + mask.count_ones() as usize;
-        loop {
-            output.extend_from_slice(&[(); 4].map(|()| {
-                let entry_index = start.wrapping_add(mask.trailing_zeros());
-                mask &= mask.wrapping_sub(1);
-                entry_index
-            }));
-            if mask == 0 {
-                break;
-            }
-        }
-        output.truncate(len);
-        start = start.wrapping_add(64);
     }
 }

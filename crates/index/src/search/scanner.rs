@@ -8,12 +8,15 @@ use liveshard_rows::{retain_branchless, run_vectorized};
 use super::LazyFilter;
 use super::pool::{Estimate, Pool, combine_deviations};
 use super::probe_table::{Probe, ProbeTable};
-use super::sources::Sources;
-use crate::Codebook;
+use super::sources::{
+    BlockEntries, SourcePostings, Sources, visit_allowed_ordinals, visit_allowed_rows,
+};
 use crate::codes::{EntryTrailer, read_trailer};
 use crate::kernels::{RecordBatch, sum_selected};
+use crate::partitioned::{ROW_BATCH_LEN, RowRecord};
 use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
+use crate::{Codebook, PartitionedPostings};
 
 /// The queue is scanned at this length, and at the end of each round. Up to this length, the result
 /// does not depend on the order of the entries, which differs between replicas.
@@ -29,8 +32,6 @@ pub struct Scanner<'a> {
     pub filter: Option<LazyFilter<'a>>,
     pub filter_call_count: usize,
     pub filter_rejection_count: usize,
-    /// Whether only the entries of allowed rows are queued.
-    pub is_prefiltered: bool,
     pub pool: Pool<'a>,
     pub probe_table: ProbeTable<'a>,
     queued_entries: RecordBatch<'a>,
@@ -98,7 +99,6 @@ impl<'a> Scanner<'a> {
             filter,
             filter_call_count: 0,
             filter_rejection_count: 0,
-            is_prefiltered: false,
             pool,
             probe_table: ProbeTable::new(codebook, query),
             queued_entries: RecordBatch::new(
@@ -109,42 +109,28 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    /// Queues arbitrary entries of one source.
+    /// Queues consecutive entries of `block`.
     #[inline(always)]
-    pub fn queue_entries(
-        &mut self,
-        source_index: u32,
-        entry_indexes: impl ExactSizeIterator<Item = u32>,
-    ) {
-        let entries = self.sources.segments[source_index as usize]
-            .sections
-            .entries;
-        self.queued_sources
-            .push((self.queued_entries.len(), source_index));
-        for entry_index in entry_indexes {
-            self.queued_entries
-                .push_record(entries, entry_index as usize);
-        }
+    pub fn queue_run(&mut self, block: BlockEntries<'a>, entry_indexes: Range<usize>) {
+        (self.prepare_queue(block.source_index)).push_records(block.entries, entry_indexes);
+    }
+
+    /// Queues entry `first_index + i` of `block` for each bit `i` of `mask`.
+    #[inline(always)]
+    pub fn queue_selected(&mut self, block: BlockEntries<'a>, first_index: usize, mask: u64) {
+        (self.prepare_queue(block.source_index)).push_selected(block.entries, first_index, mask);
+    }
+
+    /// Returns the queue, to which the caller adds entries of one source.
+    #[inline(always)]
+    fn prepare_queue(&mut self, source_index: u32) -> &mut RecordBatch<'a> {
         if self.queued_entries.len() >= MAX_QUEUE_LEN {
             self.scan_queued_entries();
         }
-    }
-
-    /// Queues ranges of entries of one source.
-    #[inline(always)]
-    pub fn queue_runs(&mut self, source_index: u32, runs: impl Iterator<Item = Range<usize>>) {
-        let entries = self.sources.segments[source_index as usize]
-            .sections
-            .entries;
-        self.queued_sources
-            .push((self.queued_entries.len(), source_index));
-        for entry_indexes in runs {
-            self.queued_entries.push_records(entries, entry_indexes);
-            if self.queued_entries.len() >= MAX_QUEUE_LEN {
-                self.scan_queued_entries();
-                self.queued_sources.push((0, source_index));
-            }
+        if (self.queued_sources.last()).is_none_or(|&(_, index)| index != source_index) {
+            (self.queued_sources).push((self.queued_entries.len(), source_index));
         }
+        &mut self.queued_entries
     }
 
     /// Brings the pool up to date with all queued entries. The best are admitted first. They raise
@@ -245,11 +231,6 @@ impl<'a> Scanner<'a> {
         retain_branchless(&mut estimates, |estimate| {
             !self.pool.is_rejected(estimate.score, estimate.deviation)
         });
-        if !self.is_prefiltered {
-            retain_branchless(&mut estimates, |estimate| {
-                get_source(estimate).allowed_rows.contains(estimate.row)
-            });
-        }
         if let Some(filter) = self.filter {
             let call_count = estimates.len();
             for &estimate in &estimates {
@@ -269,18 +250,51 @@ impl<'a> Scanner<'a> {
 
     /// Scans the primary entry of every allowed row.
     pub fn scan_allowed_rows(&mut self) {
-        self.is_prefiltered = true;
         self.probe_table
             .enable_estimates(self.sources.match_count, self.pool.effort.confidence);
-        let sources = self.sources;
-        sources.visit_allowed_ordinals(|source_index, ordinals| {
-            let primary_entries = sources.segments[source_index].sections.primary_entries;
-            // In a loop this short, many cache misses overlap.
-            for ordinal in &mut *ordinals {
-                *ordinal = primary_entries[*ordinal as usize];
+        for (source, source_index) in self.sources.segments.iter().zip(0..) {
+            let allowed_rows = self.sources.materialize_rows(source);
+            match source.postings {
+                SourcePostings::Segment(sections) => {
+                    visit_allowed_ordinals(sections.row_words, allowed_rows, |ordinals| {
+                        // In a loop this short, many cache misses overlap.
+                        for ordinal in &mut *ordinals {
+                            *ordinal = sections.primary_entries[*ordinal as usize];
+                        }
+                        let queue = self.prepare_queue(source_index);
+                        for &entry_index in &*ordinals {
+                            queue.push_record(sections.entries, entry_index as usize);
+                        }
+                    });
+                }
+                SourcePostings::Partitioned(postings) => {
+                    let mut records = Vec::with_capacity(ROW_BATCH_LEN);
+                    for (level, part) in postings.iterate_row_parts() {
+                        visit_allowed_rows(part.get_row_words(), allowed_rows, |row, ordinal| {
+                            records.push((level, part.get_record(row, ordinal)));
+                            if records.len() == ROW_BATCH_LEN {
+                                self.queue_records(source_index, postings, &mut records);
+                            }
+                        });
+                    }
+                    self.queue_records(source_index, postings, &mut records);
+                }
             }
-            self.queue_entries(source_index as u32, ordinals.iter().copied());
-        });
+        }
         self.scan_queued_entries();
+    }
+
+    /// Queues the primary entries of `records`, and clears it.
+    fn queue_records(
+        &mut self,
+        source_index: u32,
+        postings: &'a PartitionedPostings,
+        records: &mut Vec<(usize, RowRecord)>,
+    ) {
+        let queue = self.prepare_queue(source_index);
+        for entry in postings.locate_entries(records, 0) {
+            queue.push_record(entry, 0);
+        }
+        records.clear();
     }
 }

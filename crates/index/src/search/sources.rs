@@ -1,114 +1,143 @@
 //! The segments and allowed rows of one request, flattened for the inner loops.
 
-use liveshard_model::PointId;
-use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, run_vectorized};
+use std::ops::Range;
 
-use super::{Candidate, PointIdLookup, Postings, ShardPostings};
-use crate::PostingSegment;
-use crate::segment::{RowWord, Sections, find_row_word};
+use liveshard_model::PointId;
+use liveshard_payload_index::EntryBlock;
+use liveshard_rows::{Row, prefetch_address, run_vectorized};
+
+use super::{AllowedRows, Candidate, PointIdLookup, Postings, ShardPostings};
+use crate::PartitionedPostings;
+use crate::segment::{RowWord, Sections, search_ordinal};
 
 /// `visit_allowed_ordinals` passes the rows of this many words at a time.
 const BATCH_WORD_COUNT: usize = 1024;
 
-/// The rows of one shard that a search may return.
-#[derive(Clone, Copy, Debug)]
-pub enum AllowedRows<'a> {
-    Shared(&'a RowSet),
-    Flat(&'a Bitset),
-    /// Ascending and distinct. A scan of these takes no time for the other rows.
-    Listed(&'a [Row]),
+#[derive(Clone, Copy)]
+pub enum SourcePostings<'a> {
+    Segment(Sections<'a>),
+    Partitioned(&'a PartitionedPostings),
 }
 
-impl<'a> AllowedRows<'a> {
-    fn count_rows(self) -> usize {
-        match self {
-            Self::Shared(rows) => rows.len(),
-            Self::Flat(rows) => rows.count_rows(),
-            Self::Listed(rows) => rows.len(),
-        }
-    }
-
-    /// The bits of the 64 rows from `64 * word_index`.
-    #[inline(always)]
-    fn get_word(self, word_index: u32) -> u64 {
-        let word = match self {
-            Self::Shared(rows) => rows.as_words().get(word_index),
-            Self::Flat(rows) => rows.as_words().get(word_index as usize),
-            Self::Listed(_) => unreachable!("listed rows are looked up one by one"),
-        };
-        word.copied().unwrap_or(0)
-    }
-
-    #[inline(always)]
-    pub(crate) fn contains(self, row: Row) -> bool {
-        match self {
-            Self::Shared(rows) => rows.contains(row),
-            Self::Flat(rows) => rows.contains(row),
-            Self::Listed(rows) => rows.binary_search(&row).is_ok(),
-        }
-    }
-}
-
+/// Holds both entries of each of its rows.
 pub struct Source<'a> {
-    pub sections: Sections<'a>,
+    pub postings: SourcePostings<'a>,
     pub shard_index: usize,
+    /// A segment has one block, and partitioned postings have one per part.
+    pub first_block_index: usize,
+}
+
+pub struct ShardSources<'a> {
     pub allowed_rows: AllowedRows<'a>,
+    pub has_deleted_rows: bool,
+    pub source_indexes: Range<usize>,
+    pub block_indexes: Range<usize>,
+}
+
+/// The entries of one block.
+#[derive(Clone, Copy)]
+pub struct BlockEntries<'a> {
+    pub source_index: u32,
+    pub entries: &'a [u8],
 }
 
 pub struct Sources<'a> {
     pub shards: &'a [ShardPostings<'a>],
+    pub shard_sources: Vec<ShardSources<'a>>,
     get_point_id: PointIdLookup<'a>,
-    /// The non-empty segments, ordered by shard.
+    /// The non-empty postings, ordered by shard.
     pub segments: Vec<Source<'a>>,
+    pub blocks: Vec<EntryBlock<'a>>,
+    pub block_entries: Vec<BlockEntries<'a>>,
     /// Excludes deleted rows, which replicas remove at different times.
     pub row_count: usize,
-    /// An upper bound on the number of allowed rows in `segments`.
+    /// An upper bound on the number of allowed rows in `segments`, or with `AllowedRows::Filtered`
+    /// an estimate.
     pub match_count: usize,
-    /// Whether `segments` may have rows that are deleted or not allowed.
-    pub has_excluded_rows: bool,
+    /// The estimated cost of enumerating the allowed rows, apart from the cost per row.
+    pub materialization_cost_ns: f32,
 }
 
 impl<'a> Sources<'a> {
     pub fn new(shards: &'a [ShardPostings<'a>], get_point_id: PointIdLookup<'a>) -> Self {
-        let mut segments =
-            Vec::with_capacity(shards.iter().map(|shard| shard.postings.len() + 3).sum());
-        let (mut row_count, mut match_count, mut has_excluded_rows) = (0, 0, false);
-        for (shard_index, shard) in shards.iter().enumerate() {
-            let mut shard_row_count = 0;
-            let mut add_segment = |segment: &'a PostingSegment| {
-                if segment.get_row_count() > 0 {
-                    shard_row_count += segment.get_row_count();
-                    segments.push(Source {
-                        sections: segment.get_sections(),
-                        shard_index,
-                        allowed_rows: shard.allowed_rows,
-                    });
+        let capacity = shards.iter().map(|shard| shard.postings.len() + 3).sum();
+        let mut sources = Self {
+            shards,
+            shard_sources: Vec::with_capacity(shards.len()),
+            get_point_id,
+            segments: Vec::with_capacity(capacity),
+            blocks: Vec::with_capacity(capacity),
+            block_entries: Vec::with_capacity(capacity),
+            row_count: 0,
+            match_count: 0,
+            materialization_cost_ns: 0.0,
+        };
+        shards.iter().for_each(|shard| sources.add_shard(shard));
+        sources
+    }
+
+    fn add_shard(&mut self, shard: &'a ShardPostings<'a>) {
+        let (first_source_index, first_block_index) = (self.segments.len(), self.blocks.len());
+        let mut row_count = 0;
+        for postings in &shard.postings {
+            match *postings {
+                Postings::Segment(segment) => {
+                    row_count += self.add_source(SourcePostings::Segment(segment.get_sections()));
                 }
-            };
-            for postings in &shard.postings {
-                match *postings {
-                    Postings::Segment(segment) => add_segment(segment),
-                    Postings::Buffer(buffer) => {
-                        buffer.iterate_segments().for_each(&mut add_segment)
+                Postings::Buffer(buffer) => {
+                    for segment in buffer.iterate_segments() {
+                        row_count +=
+                            self.add_source(SourcePostings::Segment(segment.get_sections()));
                     }
                 }
+                Postings::Partitioned(postings) => {
+                    row_count += self.add_source(SourcePostings::Partitioned(postings));
+                }
             }
-            let live_count = shard_row_count.min(shard.live_row_count);
-            let allowed_count = live_count.min(shard.allowed_rows.count_rows());
-            row_count += live_count;
-            match_count += allowed_count;
-            // The matches of a filter can include rows without a vector, which inflate the count.
-            has_excluded_rows |= allowed_count < shard_row_count
-                || !matches!(shard.allowed_rows, AllowedRows::Shared(_));
         }
-        Self {
-            shards,
-            get_point_id,
-            segments,
-            row_count,
-            match_count,
-            has_excluded_rows,
+        let live_count = row_count.min(shard.live_row_count);
+        let allowed_count = live_count.min(shard.allowed_rows.count_rows());
+        self.row_count += live_count;
+        self.match_count += allowed_count;
+        if let AllowedRows::Filtered(rows) = shard.allowed_rows {
+            self.materialization_cost_ns += rows.materialization_cost_ns as f32;
         }
+        self.shard_sources.push(ShardSources {
+            allowed_rows: shard.allowed_rows,
+            has_deleted_rows: allowed_count < row_count,
+            source_indexes: first_source_index..self.segments.len(),
+            block_indexes: first_block_index..self.blocks.len(),
+        });
+    }
+
+    /// Returns the number of rows of `postings`.
+    fn add_source(&mut self, postings: SourcePostings<'a>) -> usize {
+        let row_count = match postings {
+            SourcePostings::Segment(sections) => sections.primary_entries.len(),
+            SourcePostings::Partitioned(postings) => postings.get_row_count(),
+        };
+        if row_count == 0 {
+            return 0;
+        }
+        let source_index = self.segments.len() as u32;
+        self.segments.push(Source {
+            postings,
+            shard_index: self.shard_sources.len(),
+            first_block_index: self.blocks.len(),
+        });
+        let mut add_block = |block, entries| {
+            self.blocks.push(block);
+            self.block_entries.push(BlockEntries {
+                source_index,
+                entries,
+            });
+        };
+        match postings {
+            SourcePostings::Segment(sections) => add_block(sections.to_block(), sections.entries),
+            SourcePostings::Partitioned(postings) => (postings.get_entry_parts().iter().flatten())
+                .for_each(|part| add_block(part.to_block(), &part.entries)),
+        }
+        row_count
     }
 
     pub fn get_point_id(&self, source_index: u32, row: Row) -> PointId {
@@ -119,59 +148,36 @@ impl<'a> Sources<'a> {
         self.match_count as f32 / self.row_count as f32
     }
 
-    /// Calls `visit_batch` with a source index and ordinals of its allowed rows, in no particular order.
-    pub fn visit_allowed_ordinals(&self, mut visit_batch: impl FnMut(usize, &mut [u32])) {
-        let (mut words, mut ordinals) = ([(0, 0); BATCH_WORD_COUNT], Vec::new());
-        for (source_index, source) in self.segments.iter().enumerate() {
-            let row_words = source.sections.row_words;
-            if let AllowedRows::Listed(rows) = source.allowed_rows {
-                ordinals.clear();
-                ordinals
-                    .extend(find_listed_rows(row_words, rows).map(|(_, ordinal)| ordinal as u32));
-                visit_batch(source_index, &mut ordinals);
-                continue;
-            }
-            for batch in row_words.chunks(BATCH_WORD_COUNT) {
-                ordinals.clear();
-                run_vectorized(
-                    #[inline(always)]
-                    || {
-                        let word_count = match source.allowed_rows {
-                            // With few matches this loop dominates, so it gets a copy of its own.
-                            AllowedRows::Flat(rows) => {
-                                let allowed_words = rows.as_words();
-                                let get_word =
-                                    |index| allowed_words.get(index).copied().unwrap_or(0);
-                                find_allowed_words(batch, get_word, &mut words)
-                            }
-                            rows => find_allowed_words(
-                                batch,
-                                |index| rows.get_word(index as u32),
-                                &mut words,
-                            ),
-                        };
-                        append_ordinals(batch, &mut words[..word_count], &mut ordinals);
-                    },
-                );
-                visit_batch(source_index, &mut ordinals);
-            }
-        }
+    /// The approximate cost of finding the allowed entries of one list. It assumes merged postings,
+    /// because replicas must decide alike.
+    pub fn estimate_list_ns(&self, entries_per_list: f32) -> f32 {
+        let (run_ns, entry_ns) = match self.shards.first().map(|shard| shard.allowed_rows) {
+            Some(AllowedRows::Live(_)) => (10.0, 0.8),
+            Some(AllowedRows::Filtered(_)) => (25.0, 0.3),
+            _ => (25.0, 0.8),
+        };
+        let shard_count = self.shards.len() as f32;
+        shard_count + run_ns * shard_count.min(entries_per_list) + entry_ns * entries_per_list
+    }
+
+    /// Takes time in proportion to the matches or to the shard.
+    pub fn materialize_rows(&self, source: &Source) -> AllowedRows<'a> {
+        (self.shard_sources[source.shard_index].allowed_rows).materialize_rows()
     }
 
     pub fn list_allowed_rows(&self) -> Vec<Candidate> {
         let mut candidates = Vec::new();
         for source in &self.segments {
-            let (row_words, shard_index) = (source.sections.row_words, source.shard_index);
-            let to_candidate = |(row, _)| Candidate { shard_index, row };
-            match source.allowed_rows {
-                AllowedRows::Listed(rows) => {
-                    candidates.extend(find_listed_rows(row_words, rows).map(to_candidate))
-                }
-                rows => candidates.extend(
-                    (row_words.iter())
-                        .flat_map(|word| word.iterate_rows(rows.get_word(word.word_index)))
-                        .map(to_candidate),
-                ),
+            let (allowed_rows, shard_index) = (self.materialize_rows(source), source.shard_index);
+            let mut add_rows = |row_words| {
+                visit_allowed_rows(row_words, allowed_rows, |row, _| {
+                    candidates.push(Candidate { shard_index, row })
+                })
+            };
+            match source.postings {
+                SourcePostings::Segment(sections) => add_rows(sections.row_words),
+                SourcePostings::Partitioned(postings) => (postings.iterate_row_parts())
+                    .for_each(|(_, part)| add_rows(part.get_row_words())),
             }
         }
         candidates.sort();
@@ -179,15 +185,62 @@ impl<'a> Sources<'a> {
     }
 }
 
+/// Calls `visit_row` with each row of `row_words` that is in the materialized `allowed_rows`, and
+/// with its ordinal.
+pub fn visit_allowed_rows(
+    row_words: &[RowWord],
+    allowed_rows: AllowedRows,
+    mut visit_row: impl FnMut(Row, usize),
+) {
+    let visit_row = |(row, ordinal)| visit_row(row, ordinal);
+    match allowed_rows {
+        AllowedRows::Listed(rows) => find_listed_rows(row_words, rows).for_each(visit_row),
+        rows => (row_words.iter())
+            .flat_map(|word| word.iterate_rows(rows.get_word(word.word_index)))
+            .for_each(visit_row),
+    }
+}
+
+/// Like `visit_allowed_rows`, but passes batches of ordinals, in no particular order.
+pub fn visit_allowed_ordinals(
+    row_words: &[RowWord],
+    allowed_rows: AllowedRows,
+    mut visit_batch: impl FnMut(&mut [u32]),
+) {
+    let mut ordinals = Vec::new();
+    if let AllowedRows::Listed(rows) = allowed_rows {
+        ordinals.extend(find_listed_rows(row_words, rows).map(|(_, ordinal)| ordinal as u32));
+        return visit_batch(&mut ordinals);
+    }
+    let mut words = vec![(0, 0); row_words.len().min(BATCH_WORD_COUNT)];
+    for batch in row_words.chunks(BATCH_WORD_COUNT) {
+        ordinals.clear();
+        run_vectorized(
+            #[inline(always)]
+            || {
+                let word_count = match allowed_rows {
+                    // With few matches this loop dominates, so it gets a copy of its own.
+                    AllowedRows::Flat(rows) => {
+                        let allowed_words = rows.as_words();
+                        let get_word = |index| allowed_words.get(index).copied().unwrap_or(0);
+                        find_allowed_words(batch, get_word, &mut words)
+                    }
+                    rows => {
+                        find_allowed_words(batch, |index| rows.get_word(index as u32), &mut words)
+                    }
+                };
+                append_ordinals(batch, &mut words[..word_count], &mut ordinals);
+            },
+        );
+        visit_batch(&mut ordinals);
+    }
+}
+
 /// Yields those of the ascending `rows` that are in `row_words`, each with its ordinal.
 fn find_listed_rows(row_words: &[RowWord], rows: &[Row]) -> impl Iterator<Item = (Row, usize)> {
     let start = rows.partition_point(|row| row / 64 < row_words[0].word_index);
     let end = rows.partition_point(|row| row / 64 <= row_words[row_words.len() - 1].word_index);
-    rows[start..end].iter().filter_map(|&row| {
-        let word = find_row_word(row_words, row);
-        (word.word_index == row / 64 && word.bits >> (row % 64) & 1 == 1)
-            .then(|| (row, word.get_ordinal(row)))
-    })
+    (rows[start..end].iter()).filter_map(|&row| Some((row, search_ordinal(row_words, row)?)))
 }
 
 /// Stores the indexes of the words of `batch` that have allowed rows, with the bits of those rows.

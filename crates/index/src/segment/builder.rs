@@ -10,6 +10,7 @@ use super::{
 use crate::EncodedVector;
 use crate::centroids::ListId;
 use crate::codes::CodeLayout;
+use crate::encoding::RowCodes;
 
 /// A sparser bitmap would be larger than the entries: a million lists take 250 kB, also for one row.
 const MAX_LIST_WORDS_PER_RUN: usize = 8;
@@ -44,9 +45,12 @@ impl<'a> SegmentBuilder<'a> {
     }
 
     pub fn add_vector(&mut self, row: Row, vector: &'a EncodedVector) {
-        let codes = vector.to_row_codes(row);
+        self.add_codes(vector.to_row_codes(row));
+    }
+
+    pub fn add_codes(&mut self, codes: RowCodes<'a>) {
         self.set_layout(codes.layout);
-        let refinement = codes.refinement;
+        let (row, refinement) = (codes.row, codes.refinement);
         self.rows.push(InputRow { row, refinement });
         self.entries.extend([0, 1].map(|slot| InputEntry {
             list: codes.lists[slot],
@@ -95,7 +99,7 @@ impl<'a> SegmentBuilder<'a> {
         let (mut rows, mut entries) = (self.rows, self.entries);
         rows.sort_by_key(|input| input.row);
         entries.sort_by_key(|entry| u64::from(entry.list) << 32 | u64::from(entry.row));
-        let row_words = build_row_words(&rows);
+        let row_words = build_row_words(&rows, |input| input.row);
 
         let (mut run_lists, mut run_starts) = (Vec::new(), Vec::<u32>::new());
         let mut primary_entries = vec![0; rows.len()];
@@ -149,32 +153,36 @@ impl<'a> SegmentBuilder<'a> {
                 append_bytes(input.refinement);
             }
         });
-        PostingSegment { header, bytes }
+        PostingSegment {
+            header,
+            bytes,
+            columns: None,
+        }
     }
 }
 
-fn build_row_words(sorted_rows: &[InputRow]) -> Vec<RowWord> {
+pub fn build_row_words<T>(sorted_rows: &[T], get_row: impl Fn(&T) -> Row) -> Vec<RowWord> {
     let mut rank = 0;
-    let build_word = |rows: &[InputRow]| {
+    let build_word = |rows: &[T]| {
         let bits = rows
             .iter()
-            .fold(0_u64, |bits, codes| bits | 1 << (codes.row % 64));
+            .fold(0_u64, |bits, codes| bits | 1 << (get_row(codes) % 64));
         assert_eq!(
             bits.count_ones() as usize,
             rows.len(),
             "a row near {} occurs twice",
-            rows[0].row
+            get_row(&rows[0])
         );
         let word = RowWord {
             bits,
-            word_index: rows[0].row / 64,
+            word_index: get_row(&rows[0]) / 64,
             rank,
         };
         rank += rows.len() as u32;
         word
     };
     sorted_rows
-        .chunk_by(|left, right| left.row / 64 == right.row / 64)
+        .chunk_by(|left, right| get_row(left) / 64 == get_row(right) / 64)
         .map(build_word)
         .collect()
 }

@@ -1,5 +1,7 @@
 //! The list of each run of a segment, in the width of its `CodeLayout`.
 
+use std::ops::Range;
+
 use bytemuck::cast_slice;
 
 use crate::centroids::ListId;
@@ -35,6 +37,13 @@ impl<'a> RunLists<'a> {
         }
     }
 
+    pub fn slice_runs(self, run_indexes: Range<usize>) -> Self {
+        match self {
+            Self::Narrow(lists) => Self::Narrow(&lists[run_indexes]),
+            Self::Wide(lists) => Self::Wide(&lists[run_indexes]),
+        }
+    }
+
     pub fn as_bytes(self) -> &'a [u8] {
         match self {
             Self::Narrow(lists) => cast_slice(lists),
@@ -50,13 +59,13 @@ impl<'a> RunLists<'a> {
         })
     }
 
-    /// Returns whether `list` has a run, and if so its index.
+    /// Returns whether `list` has a run, and the number of runs of lower lists.
     #[inline(always)]
     pub fn search_list(self, list: ListId) -> (bool, usize) {
         let result = match self {
             Self::Narrow(lists) => lists.binary_search_by_key(&list, |&other| other.into()),
             Self::Wide(lists) => lists.binary_search(&list),
         };
-        (result.is_ok(), result.unwrap_or(0))
+        (result.is_ok(), result.unwrap_or_else(|index| index))
     }
 }

@@ -3,7 +3,7 @@
 use bytemuck::cast_slice;
 use liveshard_rows::Row;
 
-use super::{PostingSegment, Sections, builder::build_list_words};
+use super::{PostingSegment, Sections, builder::build_list_words, search_ordinal};
 use crate::codes::{CodeLayout, EntryTrailer, read_trailer};
 use crate::{Codebook, FormatError};
 
@@ -59,7 +59,7 @@ impl Sections<'_> {
             .all(|(run_index, list)| {
                 self.get_run_entries(run_index).all(|entry_index| {
                     let row = self.entry_rows[entry_index];
-                    self.search_ordinal(row).is_some_and(|ordinal| {
+                    search_ordinal(self.row_words, row).is_some_and(|ordinal| {
                         let is_primary = self.primary_entries[ordinal] as usize == entry_index;
                         let trailer: EntryTrailer = read_trailer(self.get_entry(entry_index));
                         (trailer.row, trailer.get_list(layout)) == (row, list)
@@ -70,14 +70,5 @@ impl Sections<'_> {
                     })
                 })
             })
-    }
-
-    /// Like `find_ordinal`, for a row that may be absent.
-    fn search_ordinal(&self, row: Row) -> Option<usize> {
-        let position = self
-            .row_words
-            .binary_search_by_key(&(row / 64), |word| word.word_index);
-        let word = self.row_words[position.ok()?];
-        (word.bits >> (row % 64) & 1 == 1).then(|| word.get_ordinal(row))
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use liveshard_index::PostingSegment;
 use liveshard_model::{ContentHash, JsonPath, PointId};
-use liveshard_rows::{Row, RowSet};
+use liveshard_rows::Row;
 use liveshard_runtime::FileFormat;
 use liveshard_sparse_index::Part;
 use roaring::RoaringBitmap;
@@ -281,12 +281,11 @@ impl TableKey {
                 column_index,
                 codebook_hash,
             } => {
-                let segments = iterate_groups(view, column_index, codebook_hash)
-                    .flat_map(|group| group.segments.iter());
-                let largest = segments.max_by_key(|segment| segment.rows.len());
-                largest.map_or(0, |segment| {
-                    segment.get_postings().as_bytes().len() / segment.rows.len().max(1) as usize
-                })
+                let groups = iterate_groups(view, column_index, codebook_hash);
+                let (row_count, byte_count) = (groups.map(PostingGroup::measure_merged_postings))
+                    .max()
+                    .unwrap_or_default();
+                (byte_count / row_count.max(1)) as usize
             }
         };
         2 * weight * unit_bytes as u64
@@ -332,19 +331,8 @@ impl TableKey {
                 column_index,
                 codebook_hash,
             } => {
-                // Each entry of a segment is tested, which is slower in a compressed bitmap.
-                let selected_rows = RowSet::from_iter(rows);
-                let extract_postings = |group: &PostingGroup| {
-                    let segments = group
-                        .segments
-                        .iter()
-                        .filter(|segment| !segment.rows.is_disjoint(rows));
-                    group.merge_postings(&segments.cloned().collect_vec(), |row| {
-                        selected_rows.contains(row)
-                    })
-                };
                 let postings = iterate_groups(view, *column_index, *codebook_hash)
-                    .map(extract_postings)
+                    .map(|group| group.extract_postings(rows))
                     .reduce(|left, right| {
                         PostingSegment::merge_segments(&[&left, &right], |_| true)
                     });

@@ -142,6 +142,7 @@ fn extract_fields(
 async fn store_fields(replica: Arc<Replica>, conversions: Vec<Conversion>) {
     let _permit = replica.field_index_permit.acquire().await;
     let view = replica.state.lock().view.clone();
+    let rows = Vec::from_iter(conversions.iter().map(|conversion| conversion.row));
     let job = move || {
         let mut indexes = view.field_indexes.clone();
         for conversion in conversions {
@@ -158,5 +159,8 @@ async fn store_fields(replica: Arc<Replica>, conversions: Vec<Conversion>) {
         indexes
     };
     let indexes = replica.get_runtime().run_blocking(Pool::Apply, job).await;
-    replica.update_state(|state| state.replace_field_indexes(indexes));
+    replica.update_state(|state| {
+        (rows.into_iter()).for_each(|row| state.view.mark_fields_changed(row));
+        state.replace_field_indexes(indexes);
+    });
 }

@@ -5,6 +5,7 @@ mod compaction_plan;
 mod field_conversion;
 mod field_indexing;
 mod posting_merge;
+mod posting_plan;
 mod posting_purge;
 mod record_files;
 mod sparse_indexing;
@@ -60,7 +61,7 @@ impl Job {
                     || state.checkpoints.has_only_index_changes() && !state.view.is_indexing()
             }
             Self::Compaction => state.is_compaction_due,
-            Self::PostingMerge => posting_merge::plan_merge(state, idle_time).is_some(),
+            Self::PostingMerge => posting_merge::is_due(state, idle_time),
             Self::VectorIndexing => vector_indexing::is_due(state),
             Self::FieldIndexing => state.view.iterate_missing_fields().next().is_some(),
             Self::FieldConversion => state.view.iterate_outdated_fields().next().is_some(),

@@ -59,6 +59,9 @@ async fn free_retired_rows(replica: &Arc<Replica>) {
             for segment in group.segments.iter() {
                 rows -= &segment.rows;
             }
+            if let Some(base) = &group.base {
+                rows -= &*base.rows;
+            }
             for buffer in group.iterate_buffers() {
                 let retired_postings = buffer.to_segment(|row| rows.contains(row));
                 rows -= RoaringBitmap::from_iter(retired_postings.iterate_rows());

@@ -229,6 +229,15 @@ async fn check_column(column: &VectorColumn, points: &BTreeMap<Row, &PointWrite>
             let actual = match postings {
                 Postings::Segment(segment) => PostingSegment::merge_segments(&[segment], is_live),
                 Postings::Buffer(buffer) => buffer.to_segment(is_live),
+                Postings::Partitioned(postings) => {
+                    // A merge removes the entries of a row that has left the group before its record.
+                    let rows = postings.iterate_rows();
+                    postings.to_segment(
+                        &rows
+                            .filter(|&row| group.get_rows().contains(row))
+                            .collect_vec(),
+                    )
+                }
             };
             let codebook = group.get_codebook().get_codebook();
             let codes = actual
