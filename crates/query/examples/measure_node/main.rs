@@ -1,0 +1,244 @@
+//! Measures one node's part of a search in a large collection, and prints CSV. It trains the codebook
+//! of the whole collection, but stores only that node's shards. A part is the first phase of a
+//! search, which reads no full vector.
+//!
+//! `cargo run --release -p liveshard-query --example measure_slice -- --help`
+
+#![allow(
+    clippy::disallowed_methods,
+    reason = "a benchmark uses real threads and clocks"
+)]
+
+#[path = "../../../liveshard/src/allocator.rs"]
+mod allocator;
+mod cache;
+mod collection;
+#[expect(dead_code, reason = "this example stores no vectors")]
+#[path = "../../../index/tests/index/dataset.rs"]
+mod dataset;
+mod searches;
+mod shard;
+
+use std::{
+    convert::Infallible,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use cache::{Cache, get_process_time};
+use clap::Parser;
+use collection::{Collection, FILTER_NAMES, Neighbors, PARAMS, split_range};
+use futures::{StreamExt, future::try_join_all};
+use liveshard_index::{Codebook, JobRunner, TrainingSample, train_codebook, train_split_codebook};
+use liveshard_runtime::Runtime;
+use liveshard_storage::{StorageContext, StorageOptions};
+use searches::{Query, measure_searches};
+use shard::Shard;
+
+const QUERY_COUNT: usize = 1000;
+/// The longest plan that a coordinator makes. A shorter one moves ranking into the measured part.
+const PLANNED_LIST_COUNT: usize = 2500;
+
+#[derive(Parser)]
+pub struct Options {
+    /// The first run stores 450 bytes per local point here. Later runs must have the same sizes.
+    data_directory: PathBuf,
+    /// The size of the whole collection.
+    #[arg(long, default_value_t = 2_000_000_000)]
+    point_count: usize,
+    #[arg(long, default_value_t = 80)]
+    shard_count: usize,
+    #[arg(long, default_value_t = 2)]
+    local_shard_count: usize,
+    /// Trains up to a million lists in two levels, instead of at most 65,535.
+    #[arg(long)]
+    split: bool,
+    /// Writes per second to the whole collection. One in ten is an upsert.
+    #[arg(long, default_value_t = 15_000.0)]
+    write_rate: f64,
+    /// Applies the writes of this many seconds before the searches, as fast as possible.
+    #[arg(long, default_value_t = 0.0)]
+    aging_seconds: f64,
+    #[arg(long, default_values = FILTER_NAMES, value_parser = FILTER_NAMES, value_delimiter = ',')]
+    filters: Vec<String>,
+    /// In percent of the default effort.
+    #[arg(long, default_value = "100", value_delimiter = ',')]
+    efforts: Vec<u32>,
+    /// Timed passes over the queries. Each prints one row.
+    #[arg(long, default_value_t = 3)]
+    repetitions: usize,
+}
+
+struct TokioRunner;
+
+impl JobRunner for TokioRunner {
+    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        (tokio::task::spawn_blocking(job).await).expect("a training job panicked")
+    }
+}
+
+/// Vectors are independent of each other, so any range of ids is a uniform sample.
+async fn train_on_ids(
+    collection: &Arc<Collection>,
+    options: &Options,
+    first_id: usize,
+) -> Codebook {
+    let mut sample = TrainingSample::new(PARAMS, options.point_count as u64, 1);
+    if options.split {
+        sample = sample.for_splitting();
+    }
+    let next_id = std::cell::Cell::new(first_id);
+    let stream_vectors = |count| {
+        let start = next_id.replace(next_id.get() + count);
+        let jobs = split_range(start..start + count, 2048).map(|ids| {
+            let collection = collection.clone();
+            TokioRunner.run_job(move || Ok::<_, Infallible>(collection.generate_vectors(ids)))
+        });
+        futures::stream::iter(jobs).buffered(4)
+    };
+    let mut batches = stream_vectors(sample.get_target_count());
+    while let Some(Ok(batch)) = batches.next().await {
+        sample.push_vectors(&batch);
+    }
+    if !options.split {
+        return train_codebook(sample, &TokioRunner).await;
+    }
+    let Ok(codebook) = train_split_codebook(sample, usize::MAX, stream_vectors, &TokioRunner).await;
+    codebook
+}
+
+/// Reports the time and the memory of the steps of a run.
+struct StepLog {
+    start_time: Instant,
+    start_cpu_time: Duration,
+    initial_bytes: u64,
+    point_count: u64,
+}
+
+impl StepLog {
+    fn new(point_count: usize) -> Result<Self> {
+        allocator::purge_arenas();
+        let mut log = Self {
+            start_time: Instant::now(),
+            start_cpu_time: get_process_time(),
+            initial_bytes: 0,
+            point_count: point_count as u64,
+        };
+        log.initial_bytes = log.take_resident_bytes()?.0;
+        Ok(log)
+    }
+
+    /// Returns the current size of the process, and its peak since the previous call.
+    fn take_resident_bytes(&self) -> Result<(u64, u64)> {
+        let status = procfs::process::Process::myself()?.status()?;
+        std::fs::write("/proc/self/clear_refs", "5")?;
+        let to_bytes =
+            |kib: Option<u64>| (1024 * kib.unwrap_or(0)).saturating_sub(self.initial_bytes);
+        Ok((to_bytes(status.vmrss), to_bytes(status.vmhwm)))
+    }
+
+    fn print_step(&mut self, name: &str) -> Result<()> {
+        let (byte_count, peak_bytes) = self.take_resident_bytes()?;
+        eprintln!(
+            "{name}: {:.1?}, {:.1?} of CPU time; {} bytes per point, {} at the peak",
+            self.start_time.elapsed(),
+            get_process_time() - self.start_cpu_time,
+            byte_count / self.point_count,
+            peak_bytes / self.point_count,
+        );
+        (self.start_time, self.start_cpu_time) = (Instant::now(), get_process_time());
+        Ok(())
+    }
+}
+
+/// Waits for the background work. Occasional writes keep the shards from merging as idle ones do.
+async fn wait_until_settled(shards: &mut [Shard]) -> Result<()> {
+    const INTERVAL: Duration = Duration::from_millis(500);
+    let mut previous_time = Duration::ZERO;
+    while get_process_time() - previous_time > INTERVAL / 20 {
+        for shard in &mut *shards {
+            shard.change_points(1).await?;
+        }
+        previous_time = get_process_time();
+        tokio::time::sleep(INTERVAL).await;
+    }
+    Ok(())
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let options = Options::parse();
+    let runtime = Runtime::from_host(&options.data_directory)?;
+    let context = StorageContext::open(runtime.clone(), StorageOptions::default()).await?;
+    let collection = Arc::new(Collection::new(options.point_count));
+    let cache = Cache {
+        directory: options.data_directory.clone(),
+    };
+    let query_ids = options.point_count..options.point_count + QUERY_COUNT;
+    let vectors = collection.generate_vectors(query_ids.clone());
+    let train = async || (train_on_ids(&collection, &options, query_ids.end).await).to_bytes();
+    let codebook = cache.load_content("codebook", train).await?;
+    let codebook = context.get_codebook_store().save_codebook(codebook).await?;
+    eprintln!("{:?}", codebook.get_codebook());
+
+    let shard_point_count = options.point_count / options.shard_count;
+    let ids = 0..options.local_shard_count * shard_point_count;
+    let search = async || {
+        let neighbors = collection.find_neighbors(&vectors, ids.clone());
+        (postcard::to_stdvec(&neighbors).expect("numbers are serializable")).into()
+    };
+    let content = (cache.load_content(&format!("neighbors-{}", ids.end), search)).await?;
+    let neighbors: Vec<Neighbors> = postcard::from_bytes(&content)?;
+    let queries = (vectors.chunks(PARAMS.dimension).zip(neighbors)).map(|(vector, neighbors)| {
+        let plan = (codebook.get_codebook()).plan_list_count(vector, PLANNED_LIST_COUNT);
+        Query {
+            vector,
+            plan: Arc::new((codebook.get_hash(), plan)),
+            neighbors,
+        }
+    });
+    let queries = Vec::from_iter(queries);
+
+    let mut log = StepLog::new(ids.len())?;
+    let shard_ids = split_range(ids, shard_point_count);
+    let opening = shard_ids.map(|ids| Shard::open(&context, &collection, &codebook, ids));
+    let mut shards = try_join_all(opening).await?;
+    log.print_step("open")?;
+    for shard in &mut shards {
+        if shard.upload_points(&options.data_directory).await? {
+            log.print_step("upload")?;
+        }
+    }
+    wait_until_settled(&mut shards).await?;
+    log.print_step("merge")?;
+    let write_count = options.aging_seconds * options.write_rate / options.shard_count as f64;
+    for batch in split_range(0..write_count as usize, 256) {
+        for shard in &mut shards {
+            shard.change_points(batch.len()).await?;
+        }
+    }
+    wait_until_settled(&mut shards).await?;
+    log.print_step("aging")?;
+
+    println!("filter,effort,recall_at_1,candidates,mean_us,p50_us,p99_us");
+    for name in &options.filters {
+        let filter_index = FILTER_NAMES.iter().position(|other| other == name);
+        let filter_index = filter_index.expect("the parser accepts only these names");
+        for &effort in &options.efforts {
+            for _ in 0..options.repetitions {
+                let figures = measure_searches(
+                    &runtime,
+                    &mut shards,
+                    &queries,
+                    &options,
+                    filter_index,
+                    effort,
+                );
+                println!("{name},{effort},{}", figures.await?);
+            }
+        }
+    }
+    log.print_step("searches")
+}
