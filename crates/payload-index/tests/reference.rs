@@ -574,3 +574,122 @@ fn only_rows_that_indexes_cannot_decide_are_unverified() {
         );
     }
 }
+
+/// Two entries for each of `rows`, in another order.
+fn list_entry_rows(rows: impl Iterator<Item = Row>) -> Vec<Row> {
+    let mut entry_rows = Vec::from_iter(rows.flat_map(|row| [row; 2]).enumerate());
+    entry_rows.sort_by_key(|&(index, _)| index * 7919 % 1009);
+    entry_rows.into_iter().map(|(_, row)| row).collect()
+}
+
+impl Shard {
+    fn encode_columns(&self, rows: &[Row], previous: Option<&EntryColumns>) -> EntryColumns {
+        ColumnEncoder::new(&self.live_rows, self.indexes.values(), previous)
+            .encode_columns(rows, previous)
+    }
+
+    /// Returns the indexes of the entries that `retain_matching_entries` keeps.
+    fn select_entries(&self, filter: &BoundFilter, block: EntryBlock) -> Vec<usize> {
+        let mut words =
+            Vec::from_iter(
+                block
+                    .rows
+                    .chunks(64)
+                    .zip(0..)
+                    .map(|(rows, word_index)| EntryWord {
+                        bits: u64::MAX >> (64 - rows.len()),
+                        block_index: 0,
+                        word_index,
+                    }),
+            );
+        retain_matching_entries(&self.live_rows, Some(filter), &[block], &mut words);
+        Vec::from_iter(
+            (0..block.rows.len()).filter(|index| words[index / 64].bits >> (index % 64) & 1 == 1),
+        )
+    }
+
+    fn check_columns(&self, filter: &Filter, rows: &[Row], columns: Option<&EntryColumns>) {
+        let compiled = self.compile_filter(filter);
+        let bound = compiled.bind_to_shard(self);
+        let is_match = |row| self.live_rows.contains(row) && bound.is_possible_match(row);
+        assert_eq!(
+            self.select_entries(&bound, EntryBlock { rows, columns }),
+            Vec::from_iter((0..rows.len()).filter(|&index| is_match(rows[index]))),
+            "{filter:?}"
+        );
+    }
+}
+
+proptest! {
+    #[test]
+    fn columns_select_exactly_the_possible_matches_of_each_later_state(
+        schema in generate_schema(),
+        payloads in vec(option::weighted(0.9, generate_payload()), 1..200),
+        writes in vec((0..200u32, option::weighted(0.8, generate_payload())), 0..40),
+        filters in vec(generate_filter(), 40),
+    ) {
+        let mut shard = Shard::new(schema);
+        let rows = list_entry_rows(0..payloads.len() as Row);
+        for (payload, row) in payloads.into_iter().zip(0..) {
+            shard.set_payload(row, payload);
+        }
+        let (snapshot, columns) = (shard.clone(), shard.encode_columns(&rows, None));
+        for (row, payload) in writes {
+            shard.set_payload(row, payload);
+            (0..rows.len()).filter(|&index| rows[index] == row).for_each(|index| columns.mark_entry_changed(index));
+        }
+        let updated_columns = shard.encode_columns(&rows, Some(&columns));
+        for filter in &filters {
+            snapshot.check_columns(filter, &rows, Some(&columns));
+            for columns in [None, Some(&columns), Some(&updated_columns)] {
+                shard.check_columns(filter, &rows, columns);
+            }
+        }
+    }
+}
+
+#[test]
+fn columns_decide_most_rows_of_a_field_with_more_keys_than_codes() {
+    let create_payload = |row: Row| {
+        let tags =
+            Vec::from_iter((0..row % 4).map(|index| format!("tag-{}", (row + 7 * index) % 40)));
+        let price = match row % 1000 {
+            0 => json!("on request"),
+            _ => json!(row * 7919 % 5003),
+        };
+        json!({"price": price, "tags": tags}).as_object().cloned()
+    };
+    let fields = [("price", FieldType::Integer), ("tags", FieldType::Keyword)];
+    let mut shard = Shard::new(fields.map(|(key, field_type)| (key.parse().unwrap(), field_type)));
+    (0..5000).for_each(|row| shard.set_payload(row, create_payload(row)));
+    let rows = list_entry_rows(0..5000);
+    let columns = shard.encode_columns(&rows, None);
+    // In this state, only the entries that the columns decide can match.
+    let mut empty_shard = shard.clone();
+    empty_shard.live_rows = RowSet::default();
+    let tag = Predicate::MatchAny([MatchValue::Keyword("tag-7".into())].into());
+    let ranges = (0..4000).step_by(37).map(|start| Range {
+        gte: Some(f64::from(start)),
+        lte: Some(f64::from(start + 1000)),
+        ..Range::default()
+    });
+    let conditions = (ranges.map(|range| create_condition("price", Predicate::Range(range))))
+        .chain([tag, Predicate::IsEmpty].map(|predicate| create_condition("tags", predicate)));
+    for filter in conditions.map(|condition| require_all(vec![condition])) {
+        shard.check_columns(&filter, &rows, Some(&columns));
+        let compiled = shard.compile_filter(&filter);
+        let block = EntryBlock {
+            rows: &rows,
+            columns: Some(&columns),
+        };
+        let [match_count, decided_count] = [&shard, &empty_shard].map(|state| {
+            state
+                .select_entries(&compiled.bind_to_shard(&shard), block)
+                .len()
+        });
+        assert!(
+            decided_count * 10 > match_count * 9,
+            "{decided_count} of {match_count}"
+        );
+    }
+}

@@ -32,6 +32,7 @@ use clap::Parser;
 use collection::{Collection, FILTER_NAMES, Neighbors, PARAMS, split_range};
 use futures::{StreamExt, future::try_join_all};
 use liveshard_index::{Codebook, JobRunner, TrainingSample, train_codebook, train_split_codebook};
+use liveshard_model::ClusterVersion;
 use liveshard_runtime::Runtime;
 use liveshard_storage::{StorageContext, StorageOptions};
 use searches::{Query, measure_searches};
@@ -171,6 +172,7 @@ async fn wait_until_settled(shards: &mut [Shard]) -> Result<()> {
 async fn main() -> Result<()> {
     let options = Options::parse();
     let runtime = Runtime::from_host(&options.data_directory)?;
+    runtime.raise_cluster_version(ClusterVersion::LATEST);
     let context = StorageContext::open(runtime.clone(), StorageOptions::default()).await?;
     let collection = Arc::new(Collection::new(options.point_count));
     let cache = Cache {

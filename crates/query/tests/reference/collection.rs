@@ -53,6 +53,16 @@ impl Collection {
             min_record_file_bytes: 32 << 10,
             ..StorageOptions::default()
         };
+        Self::with_options(runtime, distance, shard_count, dimension, options).await
+    }
+
+    pub async fn with_options(
+        runtime: Runtime,
+        distance: Distance,
+        shard_count: usize,
+        dimension: usize,
+        options: StorageOptions,
+    ) -> Self {
         let context = StorageContext::open(runtime.clone(), options)
             .await
             .unwrap();

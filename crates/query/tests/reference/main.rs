@@ -4,6 +4,7 @@ mod collection;
 mod fields;
 mod isolation;
 mod manhattan;
+mod merge_states;
 mod projected_tails;
 mod rankings;
 

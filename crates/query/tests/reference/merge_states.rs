@@ -1,0 +1,75 @@
+//! Replicas merge their postings and encode their columns at different times, and must return the
+//! same results.
+
+use std::time::Duration;
+
+use liveshard_index::Postings;
+use liveshard_simulator::SimulatedNode;
+use liveshard_storage::{PostingGroup, StorageOptions};
+use tokio::time::sleep;
+
+use super::*;
+
+const POINT_COUNT: u64 = 6_000;
+
+async fn create_replica(node: &SimulatedNode, max_segment_rows: usize) -> Collection {
+    let options = StorageOptions {
+        posting_buffer_rows: 16,
+        max_segment_rows,
+        ..StorageOptions::default()
+    };
+    let mut collection =
+        Collection::with_options(node.get_runtime(), Distance::Cosine, 1, 32, options).await;
+    collection.upsert_points(0..POINT_COUNT / 2).await;
+    collection.train_codebook().await;
+    collection.build_indexes().await;
+    collection
+}
+
+async fn search_filters(collection: &mut Collection) -> Vec<Vec<ScoredRecord>> {
+    let (views, mut results) = (collection.load_views(), Vec::new());
+    for (filter, category) in create_filters().iter().zip((0..CATEGORY_COUNT).cycle()) {
+        let request = create_search(collection, category, filter);
+        results.push(run_search(collection, &views, &request).await);
+    }
+    results
+}
+
+fn has_partitioned_postings(collection: &Collection) -> bool {
+    let views = collection.load_views();
+    let groups = views[0].get_vector_column("").unwrap().get_posting_groups();
+    (groups.iter().flat_map(PostingGroup::iterate_postings))
+        .any(|postings| matches!(postings, Postings::Partitioned(_)))
+}
+
+#[test]
+fn results_do_not_depend_on_merges_or_columns() {
+    run_simulation(1, async |simulation| {
+        let nodes = ["unmerged", "partitioned"].map(|name| simulation.add_node(name));
+        // This replica has no base and no column.
+        let _merges = nodes[0].get_failpoints().hold_failpoint("storage.merge");
+        let mut reference = create_replica(&nodes[0], usize::MAX).await;
+        let mut replica = create_replica(&nodes[1], 512).await;
+        for round in 0..40 {
+            // Writes land before, during and after one step of a merge.
+            let merges = nodes[1].get_failpoints().hold_failpoint("storage.merge");
+            let first_number = POINT_COUNT / 2 + round * POINT_COUNT / 80;
+            for collection in [&mut reference, &mut replica] {
+                (collection.upsert_points(first_number..first_number + POINT_COUNT / 80)).await;
+            }
+            sleep(Duration::from_millis(300)).await;
+            let stride = if round % 8 == 0 { 2 } else { 11 };
+            for collection in [&mut reference, &mut replica] {
+                (collection.change_points((round..first_number).step_by(stride))).await;
+            }
+            drop(merges);
+            sleep(Duration::from_millis(round * round / 4)).await;
+            let expected = search_filters(&mut reference).await;
+            assert!(
+                search_filters(&mut replica).await == expected,
+                "round {round}"
+            );
+        }
+        assert!(has_partitioned_postings(&replica) && !has_partitioned_postings(&reference));
+    });
+}
