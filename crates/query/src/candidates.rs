@@ -39,8 +39,9 @@ const REFERENCE_ROW_COUNT: f64 = 200_000.0;
 const EXACT_TEST_COST_NS: f64 = 30.0;
 const BITSET_TEST_COST_NS: f64 = 0.8;
 const REJECTED_CODE_COST_NS: f64 = 6.0;
-/// The approximate cost of applying a filter to the columns of one shard, apart from the entries.
-const SHARD_COLUMN_COST_NS: f64 = 6_000.0;
+/// The approximate costs of applying a filter to the columns of one shard, and of one list in it.
+const SHARD_COLUMN_COST_NS: f64 = 3_000.0;
+const RUN_COLUMN_COST_NS: f64 = 12.0;
 
 /// How a search applies its filter. The choice depends only on the points, like the result.
 #[derive(Clone, Copy, PartialEq)]
@@ -186,9 +187,13 @@ fn choose_filter_method(
         (false, true) => return (FilterMethod::Lazy, 0.0),
         (false, false) => {}
     }
-    let (mut unindexed_count, mut is_changing_codebook) = (0, false);
+    let (mut unindexed_count, mut run_count, mut is_changing_codebook) = (0, 0, false);
     for (_, column) in iterate_columns(selection, request) {
         unindexed_count += column.get_unindexed_rows().len();
+        if let Some(group) = column.get_posting_groups().first() {
+            let list_count = group.get_codebook().get_codebook().get_list_count();
+            run_count += list_count.min(2 * group.get_rows().len());
+        }
         is_changing_codebook |= column.get_posting_groups().len() > 1;
     }
     let unindexed_cost_ns = (unindexed_count * ROW_TEST_COST_NS) as f64;
@@ -200,6 +205,7 @@ fn choose_filter_method(
         / selectivity.cbrt())
     .min(2.0 * row_count);
     let column_cost_ns = entry_count * estimate.undecided_count / row_count * EXACT_TEST_COST_NS
+        + entry_count * run_count as f64 / (2.0 * row_count) * RUN_COLUMN_COST_NS
         + selection.views.len() as f64 * SHARD_COLUMN_COST_NS
         + selection.binding_cost_ns
         + unindexed_cost_ns;

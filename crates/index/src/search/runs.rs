@@ -27,6 +27,9 @@ const SEGMENT_PREFETCH_DISTANCE: usize = 4;
 /// How many cache lines of entry rows are prefetched ahead.
 const ROW_PREFETCH_LINE_COUNT: usize = 128;
 
+/// A set of this many rows stays in the CPU cache, and its runs are too short to gain from columns.
+const MAX_CACHED_ROW_COUNT: usize = 1 << 15;
+
 #[derive(Clone, Copy)]
 struct Run<'a> {
     probe_index: u32,
@@ -176,11 +179,13 @@ impl RunReader {
                     scanner.queue_run(blocks[run.block_index as usize], entry_indexes);
                 }
             }
-            AllowedRows::Live(rows) => self.queue_by_columns(scanner, shard, runs, rows, None),
+            AllowedRows::Live(rows) if rows.len() > MAX_CACHED_ROW_COUNT => {
+                self.queue_by_columns(scanner, shard, runs, rows, None)
+            }
             AllowedRows::Filtered(rows) => {
                 self.queue_by_columns(scanner, shard, runs, rows.live_rows, Some(rows.filter))
             }
-            AllowedRows::Shared(rows) => {
+            AllowedRows::Live(rows) | AllowedRows::Shared(rows) => {
                 self.queue_by_rows(scanner, shard, runs, |row| rows.contains(row))
             }
             AllowedRows::Flat(rows) => {

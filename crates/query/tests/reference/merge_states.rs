@@ -48,7 +48,7 @@ fn results_do_not_depend_on_merges_or_columns() {
         let nodes = ["unmerged", "partitioned"].map(|name| simulation.add_node(name));
         // This replica has no base and no column.
         let _merges = nodes[0].get_failpoints().hold_failpoint("storage.merge");
-        let mut reference = create_replica(&nodes[0], usize::MAX).await;
+        let mut reference = create_replica(&nodes[0], 1 << 20).await;
         let mut replica = create_replica(&nodes[1], 512).await;
         for round in 0..40 {
             // Writes land before, during and after one step of a merge.
