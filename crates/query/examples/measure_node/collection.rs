@@ -14,11 +14,7 @@ use serde_json::json;
 use crate::dataset::ClusterGenerator;
 
 /// The codes and centroids have the size of those of 1536-dimensional vectors after their projection.
-pub const PARAMS: VectorParams = VectorParams {
-    dimension: 384,
-    distance: Distance::Cosine,
-    sparse: None,
-};
+pub const PARAMS: VectorParams = VectorParams::from_dense(384, Distance::Cosine);
 
 pub const FIELDS: [(&str, FieldType); 4] = [
     ("category", FieldType::Keyword),
