@@ -55,6 +55,8 @@ struct FieldColumn {
 #[derive(Debug)]
 pub struct EntryColumns {
     flags: Box<[FlagWord]>,
+    /// A bit for each element of `flags` with a changed entry. Unlike those, it fits in the CPU cache.
+    changed_words: Box<[AtomicU64]>,
     changed_count: AtomicUsize,
     fields: Vec<FieldColumn>,
 }
@@ -71,6 +73,7 @@ impl EntryColumns {
         {
             self.changed_count.fetch_add(1, Relaxed);
         }
+        self.changed_words[entry_index / 4096].fetch_or(1 << (entry_index / 64 % 64), Relaxed);
     }
 
     pub fn get_changed_count(&self) -> usize {
@@ -175,6 +178,7 @@ impl<'a> ColumnEncoder<'a> {
         }
         EntryColumns {
             flags,
+            changed_words: (0..word_count.div_ceil(64)).map(|_| 0.into()).collect(),
             changed_count: AtomicUsize::new(0),
             fields: self.fields.iter().map(encode_field).collect(),
         }

@@ -64,8 +64,6 @@ impl Drop for Segment {
 
 #[derive(Clone)]
 pub struct PostingGroup {
-    /// Unique within the column.
-    pub(crate) id: u64,
     codebook: Arc<StoredCodebook>,
     pub(crate) rows: RowSet,
     /// Exists once the segments have exceeded `StorageOptions::max_segment_rows`.
@@ -88,9 +86,8 @@ pub struct PostingGroup {
 }
 
 impl PostingGroup {
-    pub(crate) fn new(id: u64, codebook: Arc<StoredCodebook>) -> Self {
+    pub(crate) fn new(codebook: Arc<StoredCodebook>) -> Self {
         Self {
-            id,
             codebook,
             rows: RowSet::default(),
             segments: Arc::default(),

@@ -59,7 +59,6 @@ pub struct VectorColumn {
     pub(crate) log: RecordLog,
     /// No group is empty.
     pub(crate) groups: Vec<PostingGroup>,
-    next_group_id: u64,
     pub(crate) sparse_postings: SparsePostings,
 }
 
@@ -72,7 +71,6 @@ impl VectorColumn {
             unindexed_rows: RowSet::default(),
             log: RecordLog::default(),
             groups: Vec::new(),
-            next_group_id: 0,
             sparse_postings: SparsePostings::default(),
         }
     }
@@ -213,9 +211,7 @@ impl VectorColumn {
             !group.is_draining && group.get_codebook().get_hash() == codebook.get_hash()
         };
         let position = self.groups.iter().position(is_match).unwrap_or_else(|| {
-            self.next_group_id += 1;
-            self.groups
-                .push(PostingGroup::new(self.next_group_id, codebook.clone()));
+            self.groups.push(PostingGroup::new(codebook.clone()));
             self.groups.len() - 1
         });
         &mut self.groups[position]

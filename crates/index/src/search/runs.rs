@@ -206,32 +206,45 @@ impl RunReader {
         live_rows: &RowSet,
         filter: Option<&BoundFilter>,
     ) {
-        self.words.clear();
-        self.word_probes.clear();
+        let word_count = runs
+            .iter()
+            .map(|run| run.get_entry_indexes().len() / 64 + 2)
+            .sum();
+        if self.words.len() < word_count {
+            self.words.resize(word_count, EntryWord::default());
+            self.word_probes.resize(word_count, 0);
+        }
+        let (words, word_probes) = (&mut self.words[..], &mut self.word_probes[..]);
+        let mut count = 0;
         for run in runs {
             let [mut start, end] = *run.bounds;
-            while start < end {
+            let mut add_word = || {
                 let len = (end - start).min(64 - start % 64);
-                self.words.push(EntryWord {
-                    bits: u64::MAX >> (64 - len) << (start % 64),
+                words[count] = EntryWord {
+                    bits: u64::MAX.unbounded_shr(64 - len) << (start % 64),
                     block_index: run.block_index,
                     word_index: start / 64,
-                });
-                self.word_probes.push(run.probe_index);
+                };
+                word_probes[count] = run.probe_index;
+                count += usize::from(len > 0);
                 start += len;
-            }
+                start < end
+            };
+            // Most runs span at most two words, so no branch depends on their length.
+            add_word();
+            while add_word() {}
         }
+        let words = &mut words[..count];
         let blocks = &scanner.sources.blocks[shard.block_indexes.clone()];
-        retain_matching_entries(live_rows, filter, blocks, &mut self.words);
-        let mut count = 0;
-        for index in 0..self.words.len() {
-            let word = self.words[index];
-            self.entry_counts[self.word_probes[index] as usize] += word.bits.count_ones();
-            self.words[count] = word;
+        retain_matching_entries(live_rows, filter, blocks, words);
+        for index in 0..std::mem::take(&mut count) {
+            let word = words[index];
+            self.entry_counts[word_probes[index] as usize] += word.bits.count_ones();
+            words[count] = word;
             count += usize::from(word.bits != 0);
         }
         let blocks = &scanner.sources.block_entries[shard.block_indexes.clone()];
-        for word in &self.words[..count] {
+        for word in &words[..count] {
             let first_index = 64 * word.word_index as usize;
             scanner.queue_selected(blocks[word.block_index as usize], first_index, word.bits);
         }

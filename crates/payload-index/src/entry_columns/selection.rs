@@ -6,7 +6,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use liveshard_rows::{Row, RowSet, prefetch_address, retain_branchless, run_vectorized};
 
 use super::{
-    BATCH_LEN, EntryColumns,
+    BATCH_LEN, EntryColumns, FlagWord,
     code_set::{CodeLine, CodeSet, CodeTest, LineMatcher},
     dictionary::{ABSENT_CODE, KeyDictionary, UNDECIDED_CODE},
     iterate_bits,
@@ -55,48 +55,85 @@ pub fn retain_matching_entries(
     blocks: &[EntryBlock],
     words: &mut [EntryWord],
 ) {
-    let flags = Vec::from_iter(
-        (blocks.iter()).map(|block| block.columns.map_or(&[][..], |columns| &columns.flags)),
-    );
-    // Each element has the position of a word, and those of its entries that need an exact test.
-    let mut undecided_words = vec![(0, 0); words.len()];
-    let mut undecided_count = 0;
-    for (word, position) in words.iter_mut().zip(0_u32..) {
-        let flag_word = flags[word.block_index as usize].get(word.word_index as usize);
-        let (live_bits, changed_bits) = flag_word.map_or((0, u64::MAX), |flag_word| {
-            (flag_word.live_bits, flag_word.changed_bits.load(Relaxed))
-        });
-        undecided_words[undecided_count] = (position, word.bits & changed_bits);
-        undecided_count += usize::from(word.bits & changed_bits != 0);
-        word.bits &= live_bits & !changed_bits;
-    }
-    undecided_words.truncate(undecided_count);
+    // For each word, the entries that match if they are live and unchanged, and those that may.
+    let mut masks = Vec::from_iter(words.iter().map(|word| [word.bits; 2]));
     if let Some(filter) = filter {
-        let mut bounds =
-            Vec::from_iter(
-                words
-                    .iter_mut()
-                    .enumerate()
-                    .map(|(position, word)| WordBounds {
-                        position: position as u32,
-                        block_index: word.block_index,
-                        word_index: word.word_index,
-                        possible: std::mem::take(&mut word.bits),
-                        certain: u64::MAX,
-                    }),
-            );
+        let mut bounds = Vec::from_iter(words.iter().zip(0..).map(|(word, position)| WordBounds {
+            position,
+            block_index: word.block_index,
+            word_index: word.word_index,
+            possible: word.bits,
+            certain: u64::MAX,
+        }));
         for condition in filter.expression.list_required_conditions() {
-            retain_branchless(&mut bounds, |bounds| bounds.possible != 0);
             condition.narrow_bounds(Threshold::Possible, blocks, &mut bounds);
+            retain_branchless(&mut bounds, |bounds| bounds.possible != 0);
         }
+        masks.fill([0; 2]);
         for bounds in &bounds {
-            words[bounds.position as usize].bits = bounds.possible & bounds.certain;
+            masks[bounds.position as usize] = [bounds.possible & bounds.certain, bounds.possible];
         }
-        retain_branchless(&mut bounds, |bounds| bounds.possible & !bounds.certain != 0);
-        undecided_words.extend(
-            (bounds.iter()).map(|bounds| (bounds.position, bounds.possible & !bounds.certain)),
-        );
     }
+    let undecided_words = apply_flags(blocks, &masks, words);
+    test_entries(live_rows, filter, blocks, &undecided_words, words);
+}
+
+/// Keeps the entries that certainly match. Returns the position of each word with entries that need
+/// an exact test, and those entries.
+fn apply_flags(
+    blocks: &[EntryBlock],
+    masks: &[[u64; 2]],
+    words: &mut [EntryWord],
+) -> Vec<(u32, u64)> {
+    // A block without columns has only changed entries.
+    let unknown_flags = FlagWord {
+        live_bits: 0,
+        changed_bits: u64::MAX.into(),
+    };
+    let flags = Vec::from_iter(blocks.iter().map(|block| {
+        let columns = block.columns?;
+        Some((&columns.flags[..], &columns.changed_words[..]))
+    }));
+    // Each element has the position of a word that may have a match, its entries and its flags.
+    let mut pending = vec![(0, 0, &unknown_flags); words.len()];
+    let mut pending_count = 0;
+    for ((word, &[_, possible]), position) in words.iter_mut().zip(masks).zip(0_u32..) {
+        let word_index = word.word_index as usize;
+        let (flag_word, is_changed) = match flags[word.block_index as usize] {
+            Some((flags, changed_words)) => {
+                let changed_bits = changed_words[word_index / 64].load(Relaxed);
+                (&flags[word_index], changed_bits >> (word_index % 64) & 1)
+            }
+            None => (&unknown_flags, 1),
+        };
+        pending[pending_count] = (position, std::mem::take(&mut word.bits), flag_word);
+        pending_count += usize::from(possible | is_changed != 0);
+    }
+    let pending = &pending[..pending_count];
+    (pending.iter().take(PREFETCH_DISTANCE)).for_each(|&(.., flags)| prefetch_address(flags));
+    let mut undecided_words = Vec::with_capacity(pending_count);
+    for (index, &(position, bits, flag_word)) in pending.iter().enumerate() {
+        if let Some(&(.., later_flags)) = pending.get(index + PREFETCH_DISTANCE) {
+            prefetch_address(later_flags);
+        }
+        let changed_bits = flag_word.changed_bits.load(Relaxed);
+        let [certain, possible] =
+            masks[position as usize].map(|mask| mask & flag_word.live_bits & !changed_bits);
+        words[position as usize].bits = certain;
+        undecided_words.push((position, possible & !certain | bits & changed_bits));
+    }
+    retain_branchless(&mut undecided_words, |(_, bits)| bits != 0);
+    undecided_words
+}
+
+/// Adds those entries of `undecided_words` to `words` that the field indexes allow.
+fn test_entries(
+    live_rows: &RowSet,
+    filter: Option<&BoundFilter>,
+    blocks: &[EntryBlock],
+    undecided_words: &[(u32, u64)],
+    words: &mut [EntryWord],
+) {
     // Each element has the position of a word, a bit, and the row of that entry.
     let mut entries = Vec::with_capacity(BATCH_LEN + 64);
     for (index, &(position, bits)) in undecided_words.iter().enumerate() {
@@ -109,12 +146,16 @@ pub fn retain_matching_entries(
         if entries.len() < BATCH_LEN && index + 1 < undecided_words.len() {
             continue;
         }
-        if let Some(filter) = filter {
-            (entries.iter()).for_each(|&(.., &row)| filter.prefetch_row(row));
+        for &(.., &row) in &entries {
+            live_rows
+                .as_words()
+                .get(row / 64)
+                .inspect(|&word| prefetch_address(word));
+            filter.inspect(|filter| filter.prefetch_row(row));
         }
-        retain_branchless(&mut entries, |(.., &row)| live_rows.contains(row));
         for (position, bit, &row) in entries.drain(..) {
-            let is_match = filter.is_none_or(|filter| filter.is_possible_match(row));
+            let is_match = live_rows.contains(row)
+                && filter.is_none_or(|filter| filter.is_possible_match(row));
             words[position as usize].bits |= u64::from(is_match) << bit;
         }
     }

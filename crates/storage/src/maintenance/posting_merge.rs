@@ -6,6 +6,7 @@ use std::{mem, sync::Arc, time::Duration};
 use liveshard_index::{PartitionedPostings, PostingSegment};
 use liveshard_payload_index::ColumnEncoder;
 use liveshard_runtime::Runtime;
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use super::posting_plan::{ColumnPolicy, Step, StepKind, plan_step};
@@ -107,7 +108,8 @@ struct StepInput {
 #[derive(Default)]
 struct StepOutput {
     column_index: usize,
-    group_id: u64,
+    /// `PostingGroup::changed_rows`, which identifies the group.
+    changed_rows: Arc<Mutex<RoaringBitmap>>,
     removed_segments: Vec<Arc<Segment>>,
     added_segments: Vec<Arc<Segment>>,
     base: Option<Arc<Base>>,
@@ -118,7 +120,7 @@ impl StepInput {
         let (group, segments) = (&self.group, &self.group.segments[..]);
         let mut output = StepOutput {
             column_index: self.column_index,
-            group_id: group.id,
+            changed_rows: group.changed_rows.clone().expect("the step has started"),
             ..StepOutput::default()
         };
         let existing_columns = group
@@ -235,9 +237,10 @@ impl StepOutput {
             .get_column_mut(self.column_index)
             .groups;
         // The group is gone if it lost its last row meanwhile.
-        let group = groups.iter_mut().find(|group| group.id == self.group_id)?;
-        let changed_rows = group.changed_rows.as_ref().expect("the step is running");
-        let rows = mem::take(&mut *changed_rows.lock());
+        let group = groups.iter_mut().find(|group| {
+            (group.changed_rows.as_ref()).is_some_and(|rows| Arc::ptr_eq(rows, &self.changed_rows))
+        })?;
+        let rows = mem::take(&mut *self.changed_rows.lock());
         if (MAX_LOCKED_ROW_COUNT + 1..=max_row_count).contains(&rows.len()) {
             return Some((self, rows));
         }

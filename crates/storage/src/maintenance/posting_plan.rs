@@ -15,6 +15,8 @@ use crate::{
 
 /// Postings are rewritten when more than one in this many rows of their group is dead.
 const GARBAGE_DIVISOR: u64 = 8;
+/// A new level copies at most one in this many rows of its group, or one segment.
+const LEVEL_SIZE_DIVISOR: u64 = 8;
 /// The size ratio after `StorageOptions::idle_delay` without writes.
 const IDLE_SIZE_RATIO: u64 = 256;
 /// A full merge waits this many times as long, so that occasional writes do not cause one each.
@@ -145,6 +147,7 @@ impl<'a> Planner<'a> {
             || (1..=self.segment_rows * self.base_ratio).contains(&self.base_rows)
         {
             let sizes = self.iterate_segment_sizes().rev();
+            let max_rows = max_rows.min((self.base_rows + self.segment_rows) / LEVEL_SIZE_DIVISOR);
             let segment_count = count_merge_inputs(sizes, 1, u64::MAX, max_rows + 1);
             return Some(Step::AddLevel(segment_count.max(1)));
         }
