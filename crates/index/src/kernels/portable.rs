@@ -17,18 +17,14 @@ fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f32, f32) -> f32
     assert_eq!(left.len(), right.len(), "vector dimensions differ");
     let (left_blocks, left_tail) = left.as_chunks::<{ 4 * LANE_COUNT }>();
     let (right_blocks, right_tail) = right.as_chunks::<{ 4 * LANE_COUNT }>();
-    let mut sums = [[0.0; LANE_COUNT]; 4];
+    // With a nested loop over the quarters, the compiler emits gathers and scatters for AVX-512.
+    let mut sums = [0.0; 4 * LANE_COUNT];
     for (left, right) in left_blocks.iter().zip(right_blocks) {
-        for (part, sums) in sums.iter_mut().enumerate() {
-            for (lane, sum) in sums.iter_mut().enumerate() {
-                *sum += compute_term(
-                    left[part * LANE_COUNT + lane],
-                    right[part * LANE_COUNT + lane],
-                );
-            }
+        for lane in 0..4 * LANE_COUNT {
+            sums[lane] += compute_term(left[lane], right[lane]);
         }
     }
-    let [first, second, third, fourth] = sums;
+    let [first, second, third, fourth]: [[f32; LANE_COUNT]; 4] = bytemuck::cast(sums);
     let mut sums = Lanes([0.0; LANE_COUNT]);
     for lane in 0..LANE_COUNT {
         sums.0[lane] = (first[lane] + second[lane]) + (third[lane] + fourth[lane]);
