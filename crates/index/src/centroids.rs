@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codes::{MAX_WIDE_LIST_COUNT, Residual};
 use crate::kernels::{RecordBatch, compute_dot, compute_squared_distance, sum_selected};
-use crate::selection::to_sort_key;
+use crate::selection::{sort_by_keys, to_sort_key};
 use crate::space::{QuantizedVectors, Query};
 use crate::tolerance::is_within_tolerance;
 
@@ -84,12 +84,8 @@ impl Centroids {
 
     /// Sorts `lists` by rank, best last.
     pub fn sort_by_rank(&self, query: &Query, lists: &[ScoredList]) -> Vec<ScoredList> {
-        // Sorting integers is several times faster than sorting by a key.
-        let pack_key =
-            |(index, &list)| i64::from(self.compute_rank_key(query, list)) << 32 | index as i64;
-        let mut keys: Vec<_> = lists.iter().enumerate().map(pack_key).collect();
-        keys.sort_unstable();
-        keys.iter().map(|&key| lists[key as u32 as usize]).collect()
+        let keys = lists.iter().map(|&list| self.compute_rank_key(query, list));
+        sort_by_keys(lists, &Vec::from_iter(keys))
     }
 
     /// Sets the exact score of each element of `lists`.

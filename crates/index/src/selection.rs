@@ -1,10 +1,16 @@
 //! Selection of the highest few of many scores.
 
-use liveshard_rows::run_vectorized;
+use liveshard_rows::{retain_branchless, run_vectorized};
+
+use crate::kernels::{bisect_keys, count_keys, rank_keys, select_keys};
 
 /// Marks the keys that `take_best_indexes` has returned.
 const TAKEN_KEY: i32 = i32::MIN;
 const BLOCK_LEN: usize = 32;
+/// Bisection reads all keys about ten times, but mispredicts almost no branch.
+const MAX_BISECTED_LEN: usize = 4096;
+/// Up to this length, comparing all pairs is faster than sorting.
+const MAX_RANKED_LEN: usize = 256;
 
 /// An integer above `TAKEN_KEY` that is ordered like the score. NaN is the highest.
 #[inline(always)]
@@ -23,68 +29,71 @@ pub fn from_sort_key(key: i32) -> f32 {
 }
 
 /// Returns the indexes of the `count` highest keys that are at least `min_key`, or of all such
-/// keys, in no particular order. Keys equal to the lowest of them are included, so their order does
+/// keys, in ascending order. Keys equal to the lowest of them are included, so their order does
 /// not matter. Later calls with the same `keys` omit them.
 pub fn take_best_indexes(keys: &mut [i32], count: usize, min_key: i32) -> Vec<usize> {
     if count == 0 {
         return Vec::new();
     }
-    let mut best = run_vectorized(
-        #[inline(always)]
-        || {
-            let min_key = min_key
-                .max(find_lower_bound(keys, count))
-                .max(TAKEN_KEY + 1);
-            // Each element has a key in its upper half and an index in its lower half.
-            let mut best: Vec<i64> = Vec::with_capacity(keys.len().min(count.saturating_mul(2)));
-            let (blocks, tail) = keys.as_chunks::<BLOCK_LEN>();
-            let mut last_block = [TAKEN_KEY; BLOCK_LEN];
-            last_block[..tail.len()].copy_from_slice(tail);
-            for block_index in 0..blocks.len() + 1 {
-                let block = blocks.get(block_index).unwrap_or(&last_block);
-                let mut mask = 0;
-                for (offset, &key) in block.iter().enumerate() {
-                    mask |= u32::from(key >= min_key) << offset;
-                }
-                while mask != 0 {
-                    let offset = mask.trailing_zeros() as usize;
-                    best.push(
-                        i64::from(block[offset]) << 32 | (block_index * BLOCK_LEN + offset) as i64,
-                    );
-                    mask &= mask - 1;
-                }
-            }
-            best
-        },
-    );
-    let mut start = best.len().saturating_sub(count);
-    if start > 0 {
-        let lowest_key = *best.select_nth_unstable(start).1 >> 32;
-        for index in (0..start).rev() {
-            if best[index] >> 32 == lowest_key {
-                start -= 1;
-                best.swap(index, start);
-            }
-        }
+    let mut min_key = min_key.max(TAKEN_KEY + 1);
+    if count_keys(keys, min_key) / 4 > count {
+        min_key = min_key.max(find_lower_bound(keys, count));
     }
-    let indexes = best[start..].iter().map(|&element| element as u32 as usize);
-    indexes.inspect(|&index| keys[index] = TAKEN_KEY).collect()
+    let mut indexes = Vec::new();
+    select_keys(keys, min_key, &mut indexes);
+    if indexes.len() > count {
+        let mut selected_keys = Vec::from_iter(indexes.iter().map(|&index| keys[index as usize]));
+        let lowest_key = find_nth_highest(&mut selected_keys, count);
+        retain_branchless(&mut indexes, |index| keys[index as usize] >= lowest_key);
+    }
+    let take_key = |&index: &u32| {
+        keys[index as usize] = TAKEN_KEY;
+        index as usize
+    };
+    indexes.iter().map(take_key).collect()
 }
 
 /// A lower bound of the `count`-th highest key: the `count`-th highest maximum of disjoint subsets.
-#[inline(always)]
 fn find_lower_bound(keys: &[i32], count: usize) -> i32 {
-    if keys.len() / 4 < count {
-        return TAKEN_KEY;
+    let mut maxima = vec![TAKEN_KEY; (2 * count).next_multiple_of(BLOCK_LEN)];
+    let slots = &mut maxima[..];
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            for chunk in keys.chunks(slots.len()) {
+                for (maximum, &key) in slots.iter_mut().zip(chunk) {
+                    *maximum = key.max(*maximum);
+                }
+            }
+        },
+    );
+    find_nth_highest(&mut maxima, count)
+}
+
+/// Returns the `rank`-th highest of `keys`, which it may reorder. `rank` is in `1..=keys.len()`.
+pub fn find_nth_highest(keys: &mut [i32], rank: usize) -> i32 {
+    if keys.len() > MAX_BISECTED_LEN {
+        return *keys.select_nth_unstable(keys.len() - rank).1;
     }
-    let subset_count = (2 * count).next_multiple_of(BLOCK_LEN);
-    let mut maxima = vec![TAKEN_KEY; subset_count];
-    for chunk in keys.chunks(subset_count) {
-        for (maximum, &key) in maxima.iter_mut().zip(chunk) {
-            *maximum = key.max(*maximum);
-        }
+    bisect_keys(keys, rank)
+}
+
+/// Returns `values` in the stable ascending order of their `keys`.
+pub fn sort_by_keys<T: Copy>(values: &[T], keys: &[i32]) -> Vec<T> {
+    if keys.len() > MAX_RANKED_LEN {
+        // Sorting integers is several times faster than sorting by a key.
+        let pack_key = |(&key, index): (&i32, i64)| i64::from(key) << 32 | index;
+        let mut keys = Vec::from_iter(keys.iter().zip(0..).map(pack_key));
+        keys.sort_unstable();
+        return Vec::from_iter(keys.iter().map(|&key| values[key as u32 as usize]));
     }
-    *maxima.select_nth_unstable(subset_count - count).1
+    let ranks = &mut [0; MAX_RANKED_LEN][..keys.len()];
+    rank_keys(keys, ranks);
+    let mut sorted_values = values.to_vec();
+    for (&rank, &value) in ranks.iter().zip(values) {
+        sorted_values[rank as usize] = value;
+    }
+    sorted_values
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! All instruction sets give bit-identical results, so replicas on different hardware agree.
 
 mod batch;
+mod keys;
 mod max_sim;
 #[cfg(target_arch = "aarch64")]
 mod neon;
@@ -39,10 +40,13 @@ fn detect_instruction_sets() -> Vec<InstructionSet> {
     use std::arch::is_x86_feature_detected as has_feature;
     [
         #[cfg(target_arch = "x86_64")]
-        (has_feature!("avx512bw") && has_feature!("avx512vl") && has_feature!("avx512vnni"))
-            .then_some(InstructionSet::Avx512)
-            // For measuring the AVX2 kernels on a CPU that has both.
-            .filter(|_| std::env::var_os("LIVESHARD_DISABLE_AVX512").is_none()),
+        (has_feature!("avx512bw")
+            && has_feature!("avx512vl")
+            && has_feature!("avx512vnni")
+            && has_feature!("popcnt"))
+        .then_some(InstructionSet::Avx512)
+        // For measuring the AVX2 kernels on a CPU that has both.
+        .filter(|_| std::env::var_os("LIVESHARD_DISABLE_AVX512").is_none()),
         #[cfg(target_arch = "x86_64")]
         (has_feature!("avx2") && has_feature!("fma")).then_some(InstructionSet::Avx2),
         Some(InstructionSet::Baseline),
@@ -71,7 +75,7 @@ macro_rules! define_kernel {
             #[inline]
             fn $name(self, $($argument: $kind),*) $(-> $output)? {
                 #[cfg(target_arch = "x86_64")]
-                #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
+                #[target_feature(enable = "avx512bw,avx512vl,avx512vnni,popcnt")]
                 fn run_avx512($($argument: $kind),*) $(-> $output)? {
                     $avx512($($argument),*)
                 }
@@ -131,6 +135,26 @@ define_kernel!(
     /// The dot product of `levels` with each of `vectors`, which consist of `i8` values.
     sum_products(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]);
     x86::sum_products_avx512, x86::sum_products_avx2, portable::sum_products
+);
+define_kernel!(
+    /// The number of `keys` that are at least `min_key`.
+    count_keys(keys: &[i32], min_key: i32) -> usize;
+    x86::count_keys_avx512, keys::count_keys, keys::count_keys
+);
+define_kernel!(
+    /// Appends the index of each of `keys` that is at least `min_key`, in ascending order.
+    select_keys(keys: &[i32], min_key: i32, indexes: &mut Vec<u32>);
+    x86::select_keys_avx512, keys::select_keys, keys::select_keys
+);
+define_kernel!(
+    /// The `rank`-th highest of `keys`. `rank` is in `1..=keys.len()`.
+    bisect_keys(keys: &[i32], rank: usize) -> i32;
+    x86::bisect_keys_avx512, keys::bisect_keys, keys::bisect_keys
+);
+define_kernel!(
+    /// Stores the position of each of `keys` in their stable ascending order. Takes quadratic time.
+    rank_keys(keys: &[i32], ranks: &mut [u32]);
+    keys::rank_keys, keys::rank_keys, keys::rank_keys
 );
 define_kernel!(
     /// Sums the highest similarity of each member of `query` to one of the concatenated `members`.

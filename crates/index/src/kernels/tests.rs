@@ -228,3 +228,33 @@ fn max_sim_matches_scalar_reference_on_every_instruction_set() {
         }
     }
 }
+
+#[test]
+fn key_kernels_match_a_stable_sort() {
+    let mut random = ChaCha8Rng::seed_from_u64(9);
+    let key_ranges = [0..=0, -3..=3, -500..=500, i32::MIN..=i32::MAX];
+    for (len, key_range) in [1, 2, 15, 16, 17, 32, 33, 100, 256]
+        .into_iter()
+        .flat_map(|len| key_ranges.clone().map(|key_range| (len, key_range)))
+    {
+        let mut keys = Vec::from_iter((0..len).map(|_| random.random_range(key_range.clone())));
+        (keys[0], keys[len - 1]) = (*key_range.end(), *key_range.start());
+        let mut sorted_indexes = Vec::from_iter(0..len);
+        sorted_indexes.sort_by_key(|&index| keys[index]);
+        for set in detect_instruction_sets() {
+            let mut ranks = vec![0; len];
+            set.rank_keys(&keys, &mut ranks);
+            for (rank, &index) in sorted_indexes.iter().enumerate() {
+                let key = keys[index];
+                assert_eq!(ranks[index] as usize, rank, "{set:?}");
+                assert_eq!(set.bisect_keys(&keys, len - rank), key, "{set:?}");
+                let mut expected = vec![7];
+                expected.extend((0..len as u32).filter(|&other| keys[other as usize] >= key));
+                let mut actual = vec![7];
+                set.select_keys(&keys, key, &mut actual);
+                assert_eq!(actual, expected, "{set:?}");
+                assert_eq!(set.count_keys(&keys, key), expected.len() - 1, "{set:?}");
+            }
+        }
+    }
+}

@@ -5,6 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::RecordBatch;
+use super::keys::bisect_by_count;
 
 /// Word `j` has bit `j` of each byte.
 const BIT_MASKS: [u64; 8] = {
@@ -70,6 +71,63 @@ pub fn sum_products_avx512(levels: &[i16], vectors: &RecordBatch, sums: &mut [i3
             )
         },
     );
+}
+
+/// Calls `visit_block` with the first index of each 16 `keys`, and the mask of those that are at
+/// least `min_key`.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn compare_keys(keys: &[i32], min_key: i32, mut visit_block: impl FnMut(usize, u16)) {
+    let (blocks, tail) = keys.as_chunks::<16>();
+    let min_keys = _mm512_set1_epi32(min_key);
+    for (block_index, &block) in blocks.iter().enumerate() {
+        visit_block(
+            16 * block_index,
+            _mm512_cmpge_epi32_mask(cast(block), min_keys),
+        );
+    }
+    let tail_mask = (1 << tail.len()) - 1;
+    // SAFETY: the mask selects the elements of `tail`.
+    let tail = unsafe { _mm512_maskz_loadu_epi32(tail_mask, tail.as_ptr()) };
+    visit_block(
+        16 * blocks.len(),
+        _mm512_mask_cmpge_epi32_mask(tail_mask, tail, min_keys),
+    );
+}
+
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub fn count_keys_avx512(keys: &[i32], min_key: i32) -> usize {
+    let mut count = 0;
+    compare_keys(keys, min_key, |_, mask| count += mask.count_ones() as usize);
+    count
+}
+
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub fn bisect_keys_avx512(keys: &[i32], rank: usize) -> i32 {
+    bisect_by_count(keys, rank, |min_key| count_keys_avx512(keys, min_key))
+}
+
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub fn select_keys_avx512(keys: &[i32], min_key: i32, indexes: &mut Vec<u32>) {
+    let offsets = _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+    indexes.reserve(keys.len() + 16);
+    let (output, mut len) = (indexes.as_mut_ptr(), indexes.len());
+    compare_keys(keys, min_key, |first_index, mask| {
+        let block = _mm512_add_epi32(offsets, _mm512_set1_epi32(first_index as i32));
+        // SAFETY: `len` has grown by at most `keys.len()`, so 16 more elements are reserved.
+        unsafe {
+            _mm512_storeu_si512(
+                output.add(len).cast(),
+                _mm512_maskz_compress_epi32(mask, block),
+            );
+        }
+        len += mask.count_ones() as usize;
+    });
+    // SAFETY: the stores initialized the first `len` elements.
+    unsafe { indexes.set_len(len) };
 }
 
 /// Each 64-bit word of the result holds the sum of that word in `left`, then that in `right`.

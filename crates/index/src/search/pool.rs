@@ -9,7 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Effort;
 use super::sources::Sources;
-use crate::selection::{from_sort_key, to_sort_key};
+use crate::selection::{find_nth_highest, from_sort_key, to_sort_key};
 use crate::space::Query;
 
 /// How many rows beyond the limit the convergence sample has.
@@ -314,8 +314,8 @@ impl<'a> Pool<'a> {
 /// The `count`-th highest value, or negative infinity if there are fewer.
 fn find_nth_best(values: impl Iterator<Item = f32>, count: usize) -> f32 {
     let mut keys: Vec<i32> = values.map(to_sort_key).collect();
-    match keys.len().checked_sub(count) {
-        Some(index) => from_sort_key(*keys.select_nth_unstable(index).1),
-        None => f32::NEG_INFINITY,
+    if keys.len() < count {
+        return f32::NEG_INFINITY;
     }
+    from_sort_key(find_nth_highest(&mut keys, count))
 }
