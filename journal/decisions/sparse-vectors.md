@@ -75,9 +75,3 @@ every segment of every shard, once for `idf` and once for the search. The plan n
 
 Of the 35 tests that `-k sparse` selects in the Python client's congruence files for sparse search, IDF, updates,
 recommendations and queries, 28 pass. Three need `mmr`, example scoring or `relevance_feedback`. Four expect an invalid write to apply in part.
-
-## Not built
-
-- `match.prefix` through an index. Keyword indexes hold hashes, so it needs a new field type with prefix terms, which facets and
-  `match.except` must skip, and a fallback for `prefix: true` at cluster version 3.
-- `scoring`, stemmers and stop words in a text index, and the multilingual tokenizer.

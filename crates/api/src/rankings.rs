@@ -2,11 +2,13 @@
 
 use liveshard_model::{
     DecayShape, ExampleScoring, Examples, Expression, Formula, Fusion, FusionMethod, JsonObject,
-    Operator, QueryTarget, Result, VectorInput,
+    Operator, QueryTarget, Result, TextQuery, VectorInput,
 };
 
 const DEFAULT_DIVERSITY: f32 = 0.5;
 const DEFAULT_RANK_CONSTANT: u32 = 2;
+const DEFAULT_BM25_K: f32 = 1.2;
+const DEFAULT_BM25_B: f32 = 0.75;
 const DEFAULT_DECAY_SCALE: f32 = 1.0;
 const DEFAULT_DECAY_MIDPOINT: f32 = 0.5;
 
@@ -51,6 +53,11 @@ pub fn build_mmr(
         diversity: diversity.unwrap_or(DEFAULT_DIVERSITY),
         candidate_count,
     }
+}
+
+pub fn build_text_query(text: String, k: Option<f32>, b: Option<f32>) -> QueryTarget {
+    let (k, b) = (k.unwrap_or(DEFAULT_BM25_K), b.unwrap_or(DEFAULT_BM25_B));
+    QueryTarget::Text(Box::new(TextQuery { text, k, b }))
 }
 
 pub fn build_rank_fusion(k: Option<u32>, weights: Option<Vec<f32>>) -> QueryTarget {

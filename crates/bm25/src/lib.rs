@@ -3,8 +3,6 @@
 //!
 //! Collections store these vectors, and clients compute them too, so the index of a token must never change.
 
-mod analyzer;
-mod languages;
 mod options;
 
 use std::collections::BTreeMap;
@@ -12,7 +10,7 @@ use std::collections::BTreeMap;
 use liveshard_model::{Error, JsonObject, Result, Vector, limits};
 use murmur3_32::Murmur3;
 
-use crate::{analyzer::Analyzer, options::Options};
+use crate::options::Options;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum TextRole {
@@ -28,9 +26,9 @@ pub fn embed_text(model: &str, options: JsonObject, text: &str, role: TextRole) 
         )));
     }
     let options = Options::from_json(options)?;
-    let analyzer = Analyzer::new(&options)?;
+    let params = options.to_text_params()?;
     let (mut frequencies, mut token_count) = (BTreeMap::<u32, f64>::new(), 0.0);
-    for token in analyzer.iterate_tokens(text) {
+    for token in params.iterate_bm25_tokens(text) {
         let index = Murmur3::hash(0, token).cast_signed().unsigned_abs();
         *frequencies.entry(index).or_default() += 1.0;
         limits::SPARSE_ELEMENT_COUNT.check_value(frequencies.len())?;
@@ -114,6 +112,11 @@ mod tests {
                 "acao strasse мир",
             ),
             (
+                json!({"tokenizer": "multilingual"}),
+                "the Cafés: 我喜欢苹果手机",
+                "cafe 我 喜歡 蘋果 手機",
+            ),
+            (
                 json!({"min_token_len": 3, "max_token_len": 4}),
                 "ox cats zebra",
                 "cat",
@@ -147,7 +150,7 @@ mod tests {
                 json!({"stemmer": {"type": "snowball", "language": "hebrew"}}),
                 "stemmer",
             ),
-            (json!({"tokenizer": "multilingual"}), "`tokenizer`"),
+            (json!({"tokenizer": "code"}), "`tokenizer`"),
         ] {
             let error = embed_with_options(options, "text", TextRole::Query).unwrap_err();
             assert!(error.to_string().contains(expected_text), "{error}");

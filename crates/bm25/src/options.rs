@@ -1,6 +1,8 @@
 //! The `options` of a document.
 
-use liveshard_model::{Error, JsonObject, Result};
+use std::sync::Arc;
+
+use liveshard_model::{Error, JsonObject, Language, Result, TextAnalysis, TextParams, Tokenizer};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -77,5 +79,53 @@ impl Options {
             }
         }
         Ok(options)
+    }
+
+    pub fn to_text_params(&self) -> Result<TextParams> {
+        let tokenizer = match &*self.tokenizer {
+            "word" | "multilingual" => Tokenizer::Word,
+            "whitespace" => Tokenizer::Whitespace,
+            name => {
+                return Err(Error::Unsupported(format!(
+                    "liveshard does not support a BM25 `tokenizer` other than word, whitespace and multilingual, got {name:?}"
+                )));
+            }
+        };
+        // A default that the request overrides is never looked up.
+        let find_default = || {
+            (self.language != "none")
+                .then(|| self.language.parse())
+                .transpose()
+        };
+        let mut analysis = TextAnalysis {
+            is_multilingual: self.tokenizer == "multilingual",
+            folds_to_ascii: self.ascii_folding,
+            stemmer_language: match &self.stemmer {
+                None => find_default()?,
+                Some(StemmerOptions::None) => None,
+                Some(StemmerOptions::Snowball { language }) => {
+                    Some(Language::from_stemmer_name(language)?)
+                }
+            },
+            ..Default::default()
+        };
+        match &self.stopwords {
+            None => analysis.stop_word_languages.extend(find_default()?),
+            Some(StopWords::Language(name)) => {
+                analysis.add_stop_words([name], [], self.lowercase)?
+            }
+            Some(StopWords::Lists { languages, custom }) => analysis.add_stop_words(
+                languages.iter().flatten(),
+                custom.iter().flatten(),
+                self.lowercase,
+            )?,
+        }
+        Ok(TextParams {
+            tokenizer,
+            lowercase: self.lowercase,
+            min_token_length: Some(self.min_token_len),
+            max_token_length: Some(self.max_token_len),
+            analysis: Some(Arc::new(analysis)),
+        })
     }
 }

@@ -1,11 +1,12 @@
 //! Collection parameters, payload index schemas and aliases.
 
-use std::{collections::BTreeMap, ops::AddAssign};
+use std::{collections::BTreeMap, ops::AddAssign, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterVersion, Datatype, JsonPath, Payload, SparseVector, Vector, VectorName, limits,
+    ClusterVersion, Datatype, JsonPath, Payload, SparseVector, TextAnalysis, Vector, VectorName,
+    limits,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,14 +157,31 @@ pub struct FieldSchema {
 
 impl FieldSchema {
     pub fn get_text_params(&self) -> Option<TextParams> {
-        match self.field_type {
-            FieldType::Text(params) => Some(params),
+        match &self.field_type {
+            FieldType::Text(params) => Some(params.clone()),
             _ => None,
+        }
+    }
+
+    pub fn get_min_cluster_version(&self) -> ClusterVersion {
+        match &self.field_type {
+            FieldType::PrefixKeyword
+            | FieldType::Text(TextParams {
+                analysis: Some(_), ..
+            }) => ClusterVersion::V4,
+            _ => ClusterVersion::MINIMUM,
+        }
+    }
+
+    /// Release 0.3.0 accepts `prefix` and builds a keyword index, which continues during an upgrade.
+    pub fn adapt_to_version(&mut self, cluster_version: ClusterVersion) {
+        if cluster_version < ClusterVersion::V4 {
+            self.field_type = self.field_type.to_base_type();
         }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FieldType {
     Keyword,
     Integer,
@@ -173,14 +191,28 @@ pub enum FieldType {
     Uuid,
     Text(TextParams),
     Geo,
+    /// A keyword index that also serves `match.prefix`. Since cluster version 4.
+    PrefixKeyword,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl FieldType {
+    /// Returns the type without the options that change no result.
+    pub fn to_base_type(&self) -> Self {
+        match self {
+            Self::PrefixKeyword => Self::Keyword,
+            other => other.clone(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TextParams {
     pub tokenizer: Tokenizer,
     pub lowercase: bool,
     pub min_token_length: Option<usize>,
     pub max_token_length: Option<usize>,
+    /// Since cluster version 4.
+    pub analysis: Option<Arc<TextAnalysis>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

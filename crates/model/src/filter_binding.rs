@@ -10,7 +10,7 @@ use crate::{
 
 impl FieldType {
     /// Whether [`Filter::bind_predicates`] applies an index of this type, so that it changes matches.
-    pub fn changes_matches(self) -> bool {
+    pub fn changes_matches(&self) -> bool {
         matches!(self, Self::Text(_) | Self::Uuid | Self::Datetime)
     }
 }

@@ -355,7 +355,7 @@ impl Predicate {
             }
             Self::MatchText { text, params, mode } => {
                 yield_budget.add_cost(text.len()).await;
-                matches_text(*params, *mode, text, values.flatten().flatten())
+                matches_text(params.as_ref(), *mode, text, values.flatten().flatten())
             }
             Self::MatchPrefix(prefix) => has_element(values, |element| {
                 element
@@ -408,21 +408,22 @@ fn has_element(
     (values.flatten().flatten()).any(|element| is_match(element.borrow()))
 }
 
-const UNINDEXED_TEXT_PARAMS: TextParams = TextParams {
+static UNINDEXED_TEXT_PARAMS: TextParams = TextParams {
     tokenizer: Tokenizer::Word,
     lowercase: true,
     min_token_length: None,
     max_token_length: None,
+    analysis: None,
 };
 
 /// A `query` without tokens matches nothing.
 fn matches_text(
-    index_params: Option<TextParams>,
+    index_params: Option<&TextParams>,
     mode: TextMode,
     query: &str,
     mut elements: impl Iterator<Item = impl Borrow<Value>>,
 ) -> bool {
-    let params = index_params.unwrap_or(UNINDEXED_TEXT_PARAMS);
+    let params = index_params.unwrap_or(&UNINDEXED_TEXT_PARAMS);
     let tokens = params.tokenize_query(query);
     let mut found_tokens = BTreeSet::<&String>::new();
     let contains_phrase = LazyCell::new(|| params.compile_phrase(query, mode));

@@ -165,6 +165,10 @@ pub const UPDATE_FILTER_SCAN_BYTE_COUNT: Limit = Limit::new(
     0,
     1 << 31,
 );
+pub const TEXT_QUERY_BYTE_COUNT: Limit = Limit::new("the size of a text query in bytes", 0, 65_536);
+/// Each text condition on the field has a copy of them.
+pub const STOP_WORD_BYTE_COUNT: Limit =
+    Limit::new("the size of the custom stop words in bytes", 0, 16_384);
 pub const MATCH_TEXT_BYTE_COUNT: Limit = Limit::new("the size of match.text in bytes", 0, 65_536);
 
 pub const PATH_BYTE_COUNT: Limit = Limit::new("the size of a JSON path in bytes", 0, 4_096);

@@ -96,6 +96,17 @@ pub enum QueryTarget {
     Fusion(Fusion),
     /// The hits of the prefetches, by the value of a formula.
     Formula(Box<Formula>),
+    /// The points that have a token of the query, by BM25. `vector_name` is the key of a text index.
+    Text(Box<TextQuery>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TextQuery {
+    pub text: String,
+    /// The saturation of a token's frequency.
+    pub k: f32,
+    /// The share of the normalization by a document's length.
+    pub b: f32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

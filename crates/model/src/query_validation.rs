@@ -3,7 +3,8 @@
 
 use crate::{
     CollectionConfig, Conversion, Error, ExampleScoring, Expression, Fusion, FusionMethod,
-    GroupRequest, OrderValue, QueryRequest, QueryTarget, Result, VectorInput, limits,
+    GroupRequest, JsonPath, OrderValue, QueryRequest, QueryTarget, Result, TextParams, TextQuery,
+    VectorInput, limits,
 };
 
 impl CollectionConfig {
@@ -36,6 +37,25 @@ impl CollectionConfig {
         self.prepare_queries(std::slice::from_mut(&mut request.query))
     }
 
+    /// Returns the key and the parameters of the text index that `using` names.
+    pub fn get_scored_index(&self, using: &str) -> Result<(JsonPath, TextParams)> {
+        if using.is_empty() {
+            return Err(Error::InvalidInput(
+                "a text query needs `using`, the key of a text index".into(),
+            ));
+        }
+        let key: JsonPath = using.parse()?;
+        let problem =
+            match (self.payload_schema.get(&key)).and_then(|schema| schema.get_text_params()) {
+                Some(params) if params.is_scored() => return Ok((key, params)),
+                Some(_) => "whose index does not score. Create it with `scoring`",
+                None => "which has none",
+            };
+        Err(Error::InvalidInput(format!(
+            "a text query needs a text index of `{key}`, {problem}"
+        )))
+    }
+
     fn prepare_query(&self, request: &mut QueryRequest) -> Result<()> {
         limits::RESULT_COUNT.check_value(request.limit)?;
         limits::RESULT_OFFSET.check_value(request.offset)?;
@@ -56,7 +76,8 @@ impl CollectionConfig {
 
     fn prepare_sparse_parameters(&self, request: &mut QueryRequest) -> Result<()> {
         let name = &request.vector_name;
-        let params = self.vectors.get(name).and_then(|params| params.sparse);
+        let params = (self.vectors.get(name).and_then(|params| params.sparse))
+            .filter(|_| !matches!(request.target, QueryTarget::Text(_)));
         let unsupported_kind = match request.target {
             QueryTarget::Mmr { .. } => Some("`mmr`"),
             QueryTarget::Examples(_) => Some("`best_score`, `sum_scores`, `discover` or `context`"),
@@ -91,6 +112,10 @@ impl CollectionConfig {
             QueryTarget::RandomOrder if request.prefetches.is_empty() => request.offset = 0,
             QueryTarget::Nearest(_) | QueryTarget::IdOrder | QueryTarget::RandomOrder => {}
             QueryTarget::Fusion(fusion) => validate_fusion(fusion, request.prefetches.len())?,
+            QueryTarget::Text(query) => {
+                query.validate()?;
+                self.get_scored_index(&request.vector_name)?;
+            }
             QueryTarget::Formula(formula) => {
                 let hit_count: usize = request
                     .prefetches
@@ -175,6 +200,19 @@ impl CollectionConfig {
                     .try_for_each(|operand| self.prepare_expression(operand))
             }
         }
+    }
+}
+
+impl TextQuery {
+    fn validate(&self) -> Result<()> {
+        for (name, value, max) in [("k", self.k, f32::MAX), ("b", self.b, 1.0)] {
+            if !(0.0..=max).contains(&value) {
+                return Err(Error::OutOfRange(format!(
+                    "the BM25 parameter `{name}` must be from 0 to {max:e}, got {value}"
+                )));
+            }
+        }
+        limits::TEXT_QUERY_BYTE_COUNT.check_value(self.text.len())
     }
 }
 

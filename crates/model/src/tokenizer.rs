@@ -1,11 +1,19 @@
-//! Tokenization for `match.text` on a field with a text index. Lengths count characters.
+//! Tokenization for text indexes and `qdrant/bm25` documents. Lengths count characters.
 
 use std::{
     borrow::Cow,
     collections::{BTreeSet, VecDeque},
 };
 
-use crate::{TextMode, TextParams, Tokenizer};
+use itertools::Either;
+
+use crate::{
+    TextMode, TextParams, Tokenizer,
+    text_analysis::{fold_to_ascii, segment_words},
+};
+
+/// A longer word is cut before a stemmer, whose time is quadratic, and in a `qdrant/bm25` document.
+const MAX_WORD_LENGTH: usize = 1_024;
 
 /// Bounds the prefixes of one word, whose total size is quadratic in the length of the longest.
 const MAX_PREFIX_LENGTH: usize = 255;
@@ -16,7 +24,7 @@ const MIN_WINDOW_BYTES: usize = 1 << 10;
 impl TextParams {
     /// Calls `visit_token` for each token of a stored string. Tokens may repeat.
     pub fn visit_document_tokens(&self, text: &str, mut visit_token: impl FnMut(&str)) {
-        for word in self.split_words(text) {
+        for word in self.iterate_words(text, self.get_max_word_length(), true) {
             if self.tokenizer == Tokenizer::Prefix {
                 self.iterate_prefixes(&word).for_each(&mut visit_token);
             } else if self.is_length_accepted(word.chars().count()) {
@@ -29,13 +37,26 @@ impl TextParams {
     pub fn tokenize_query(&self, text: &str) -> BTreeSet<String> {
         // `collect` would buffer all repetitions of a token.
         let mut tokens = BTreeSet::new();
-        tokens.extend(self.iterate_longest_tokens(text).map(Cow::into_owned));
+        // A stop word can be the prefix of another word.
+        let drops_stop_words = self.tokenizer != Tokenizer::Prefix;
+        let words = self.iterate_words(text, self.get_max_word_length(), drops_stop_words);
+        tokens.extend(words.filter_map(|word| Some(self.find_longest_token(word)?.into_owned())));
         tokens
+    }
+
+    /// Returns the tokens of a `qdrant/bm25` document or query, in order.
+    pub fn iterate_bm25_tokens(&self, text: &str) -> impl Iterator<Item = String> {
+        let words = self.iterate_words(text, Some(MAX_WORD_LENGTH), true);
+        words.filter_map(|word| Some(self.find_longest_token(word)?.into_owned()))
+    }
+
+    pub fn is_scored(&self) -> bool {
+        (self.analysis.as_ref()).is_some_and(|analysis| analysis.is_scored)
     }
 
     /// Whether consecutive words of `document` have the tokens of `phrase`.
     /// Memory is bounded by `phrase` and the longest word, not by the length of `document`.
-    pub(crate) fn compile_phrase(self, phrase: &str, mode: TextMode) -> impl Fn(&str) -> bool {
+    pub(crate) fn compile_phrase(&self, phrase: &str, mode: TextMode) -> impl Fn(&str) -> bool {
         let is_prefix = self.tokenizer == Tokenizer::Prefix;
         // No token has a space, so a phrase is a substring of the space-separated tokens.
         let mut pattern = String::new();
@@ -58,41 +79,72 @@ impl TextParams {
         }
     }
 
-    fn iterate_longest_tokens(self, text: &str) -> impl Iterator<Item = Cow<'_, str>> {
-        self.split_words(text)
-            .filter_map(move |word| match self.tokenizer {
-                Tokenizer::Prefix => {
-                    (self.iterate_prefixes(&word).last()).map(|prefix| prefix.to_owned().into())
-                }
-                Tokenizer::Word | Tokenizer::Whitespace => self
-                    .is_length_accepted(word.chars().count())
-                    .then_some(word),
-            })
+    fn iterate_longest_tokens<'a>(&self, text: &'a str) -> impl Iterator<Item = Cow<'a, str>> {
+        let words = self.iterate_words(text, self.get_max_word_length(), true);
+        words.filter_map(|word| self.find_longest_token(word))
     }
 
-    fn split_words(self, text: &str) -> impl Iterator<Item = Cow<'_, str>> {
-        text.split(move |character: char| match self.tokenizer {
-            Tokenizer::Whitespace => character.is_whitespace(),
-            Tokenizer::Word | Tokenizer::Prefix => !character.is_alphanumeric(),
-        })
-        .filter(|word| !word.is_empty())
-        .map(move |word| {
+    fn find_longest_token<'a>(&self, word: Cow<'a, str>) -> Option<Cow<'a, str>> {
+        match self.tokenizer {
+            Tokenizer::Prefix => {
+                (self.iterate_prefixes(&word).last()).map(|prefix| prefix.to_owned().into())
+            }
+            Tokenizer::Word | Tokenizer::Whitespace => self
+                .is_length_accepted(word.chars().count())
+                .then_some(word),
+        }
+    }
+
+    fn get_max_word_length(&self) -> Option<usize> {
+        (self.analysis.as_ref()?.stemmer_language).map(|_| MAX_WORD_LENGTH)
+    }
+
+    /// Cuts, folds, lowercases, filters and stems each word of `text`.
+    fn iterate_words<'a>(
+        &self,
+        text: &'a str,
+        max_length: Option<usize>,
+        drops_stop_words: bool,
+    ) -> impl Iterator<Item = Cow<'a, str>> {
+        let analysis = self.analysis.as_deref();
+        self.split_words(text).filter_map(move |mut word| {
+            if let Some(length) = max_length.filter(|&length| word.len() > length) {
+                word = word.chars().take(length).collect();
+            }
+            if analysis.is_some_and(|analysis| analysis.folds_to_ascii) && !word.is_ascii() {
+                word = fold_to_ascii(&word).into();
+            }
             if self.lowercase {
-                word.to_lowercase().into()
-            } else {
-                word.into()
+                word = word.to_lowercase().into();
+            }
+            match analysis {
+                _ if word.is_empty() => None,
+                None => Some(word),
+                Some(analysis) if drops_stop_words && analysis.is_stop_word(&word) => None,
+                Some(analysis) => Some(analysis.stem_word(word)),
             }
         })
     }
 
-    fn iterate_prefixes(self, word: &str) -> impl Iterator<Item = &str> {
+    fn split_words<'a>(&self, text: &'a str) -> impl Iterator<Item = Cow<'a, str>> {
+        if (self.analysis.as_ref()).is_some_and(|analysis| analysis.is_multilingual) {
+            return Either::Left(segment_words(text));
+        }
+        let words = text.split(|character: char| match self.tokenizer {
+            Tokenizer::Whitespace => character.is_whitespace(),
+            Tokenizer::Word | Tokenizer::Prefix => !character.is_alphanumeric(),
+        });
+        Either::Right(words.filter(|word| !word.is_empty()).map(Cow::Borrowed))
+    }
+
+    fn iterate_prefixes<'a>(&self, word: &'a str) -> impl Iterator<Item = &'a str> {
         (1..=MAX_PREFIX_LENGTH)
             .zip(word.char_indices())
             .filter(move |(length, _)| self.is_length_accepted(*length))
             .map(|(_, (offset, character))| &word[..offset + character.len_utf8()])
     }
 
-    fn is_length_accepted(self, length: usize) -> bool {
+    fn is_length_accepted(&self, length: usize) -> bool {
         self.min_token_length.is_none_or(|min| length >= min)
             && self.max_token_length.is_none_or(|max| length <= max)
     }

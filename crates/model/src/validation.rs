@@ -80,7 +80,10 @@ impl UpdateCollection {
 impl FieldSchema {
     pub fn validate_for_key(&self, key: &JsonPath) -> Result<()> {
         key.validate()?;
-        if let FieldType::Text(params) = self.field_type
+        if let Some(analysis) = self.get_text_params().and_then(|params| params.analysis) {
+            limits::STOP_WORD_BYTE_COUNT.check_value(analysis.count_custom_stop_word_bytes())?;
+        }
+        if let FieldType::Text(params) = &self.field_type
             && let Some(max_length) = params.max_token_length
             && let min_length = params.min_token_length.unwrap_or(1)
             && max_length < min_length
@@ -198,9 +201,12 @@ impl CollectionConfig {
         key: &JsonPath,
         field_types: &[FieldType],
     ) -> Result<FieldType> {
-        let field_type = self.payload_schema.get(key).map(|schema| schema.field_type);
+        let field_type = self
+            .payload_schema
+            .get(key)
+            .map(|schema| schema.field_type.clone());
         field_type
-            .filter(|field_type| field_types.contains(field_type))
+            .filter(|field_type| field_types.contains(&field_type.to_base_type()))
             .ok_or_else(|| {
                 let type_names = format!("{field_types:?}").to_lowercase();
                 Error::InvalidInput(format!(

@@ -52,6 +52,7 @@ const WORD_PARAMS: TextParams = TextParams {
     lowercase: true,
     min_token_length: None,
     max_token_length: None,
+    analysis: None,
 };
 
 fn match_text(text: &str, params: Option<TextParams>) -> Predicate {

@@ -19,6 +19,7 @@ fn create_config() -> CollectionConfig {
         lowercase: true,
         min_token_length: Some(2),
         max_token_length: Some(4),
+        analysis: None,
     });
     let tuning = Payload::default();
     CollectionConfig {

@@ -41,13 +41,14 @@ pub(crate) async fn set_payload_index(
     catalog: &Catalog,
     name: &str,
     key: JsonPath,
-    schema: Option<FieldSchema>,
+    mut schema: Option<FieldSchema>,
     token: Option<MigrationToken>,
 ) -> Result<()> {
     let collection = resolve_current_collection(&catalog.cluster, name)
         .await?
         .collection;
-    if let Some(schema) = &schema {
+    if let Some(schema) = &mut schema {
+        schema.adapt_to_version(catalog.cluster.load_map().cluster_version);
         collection.config.validate_payload_index(&key, schema)?;
     }
     let (collection_id, is_deletion) = (collection.id, schema.is_none());

@@ -106,8 +106,8 @@ fn compile_condition(condition: &Condition, get_field_type: GetFieldType) -> Exp
     let compile_field = |path: JsonPath, predicate| match get_field_type(&path) {
         Some(field_type) => Expression::Leaf(Test::Field {
             path,
+            expression: compile_predicate(predicate, &field_type),
             field_type,
-            expression: compile_predicate(predicate, field_type),
         }),
         None => Expression::UNKNOWN,
     };

@@ -31,8 +31,10 @@ const BATCH_LEN: usize = 256;
 impl FieldIndex {
     /// Depends only on the points, so that all replicas choose the same plan.
     pub(crate) fn supports_entry_columns(&self) -> bool {
-        !matches!(self.get_field_type(), FieldType::Text(_))
-            && self.postings.get_pair_count() <= MAX_PLANE_COUNT * self.get_row_count()
+        !matches!(
+            self.get_field_type(),
+            FieldType::Text(_) | FieldType::PrefixKeyword
+        ) && self.postings.get_pair_count() <= MAX_PLANE_COUNT * self.get_row_count()
     }
 }
 

@@ -48,6 +48,7 @@ impl FieldIndex {
         let postings = self
             .postings
             .iterate_keys()
+            .skip_while(|&(key, _)| key < self.get_min_value_key())
             .map(|(key, rows)| (key, rows.len() as u64, rows[0]));
         let counts = postings.coalesce(|left, right| match left.0 == right.0 {
             true => Ok((left.0, left.1 + right.1, left.2)),
@@ -69,7 +70,7 @@ impl FieldIndex {
     /// lacks one of their values under `rules`.
     pub fn count_keys(&self, rows: &[Row], rules: ValueRules, counts: &mut KeyCounts) -> Vec<Row> {
         let has_all_values = self.has_all_values(rules);
-        let mut uncounted_rows = Vec::new();
+        let (mut uncounted_rows, min_key) = (Vec::new(), self.get_min_value_key());
         for &row in rows {
             if !has_all_values
                 && (self.partial_rows.contains(row)
@@ -78,7 +79,7 @@ impl FieldIndex {
                 uncounted_rows.push(row);
                 continue;
             }
-            for &key in self.get_keys(row) {
+            for &key in (self.get_keys(row).iter()).skip_while(|&&key| key < min_key) {
                 counts.0.entry(key).or_insert((0, row)).0 += 1;
             }
         }
@@ -100,12 +101,16 @@ impl FieldIndex {
 }
 
 impl Term {
-    /// Returns the term that `extract_facet_values` gives with `value`.
-    pub fn from_facet_value(value: &MatchValue) -> Self {
-        match value {
+    /// Returns the terms that `extract_facet_values` can give with `value`, for any type of index.
+    pub fn list_facet_terms(value: &MatchValue) -> [Self; 2] {
+        let term = match value {
             MatchValue::Keyword(keyword) => Self::from_string(keyword),
             MatchValue::Integer(integer) => Self::from_integer(*integer),
             MatchValue::Bool(boolean) => Self::from_integer(i64::from(*boolean)),
+        };
+        match value {
+            MatchValue::Keyword(_) => [term, term.to_whole_keyword()],
+            _ => [term; 2],
         }
     }
 }
@@ -118,10 +123,10 @@ pub fn extract_facet_values<'a>(
     payload: &'a Payload,
 ) -> impl Iterator<Item = (Term, MatchValue)> + Send {
     let convert_value = move |value: &Value| {
-        let keyword = match (field_type, rules) {
+        let keyword = match (&field_type, rules) {
             (FieldType::Uuid, ValueRules::V1) => value.as_str()?.to_owned(),
             (FieldType::Uuid, ValueRules::V2) => Uuid::try_parse(value.as_str()?).ok()?.to_string(),
-            _ => return encode_value(field_type, value).zip(MatchValue::from_json(value)),
+            _ => return encode_value(&field_type, value).zip(MatchValue::from_json(value)),
         };
         Some((Term::from_string(&keyword), MatchValue::Keyword(keyword)))
     };

@@ -10,6 +10,7 @@ use liveshard_rows::{Row, RowSet, SharedArray};
 use crate::{
     ValueRules,
     field_values::{FieldValues, Key, MIN_KEY, RowFlags, Term},
+    keyword_prefixes::MIN_VALUE_KEY,
     pair_tree::PairTree,
 };
 pub use builder::FieldIndexBuilder;
@@ -79,7 +80,20 @@ impl FieldIndex {
     }
 
     pub fn get_field_type(&self) -> FieldType {
-        self.field_type
+        self.field_type.clone()
+    }
+
+    /// The rows that have a value that their terms do not represent.
+    pub fn get_partial_rows(&self) -> &RowSet {
+        &self.partial_rows
+    }
+
+    /// The lowest key of a whole value.
+    pub(crate) fn get_min_value_key(&self) -> Key {
+        match self.field_type {
+            FieldType::PrefixKeyword => MIN_VALUE_KEY,
+            _ => Key::MIN,
+        }
     }
 
     /// The number of rows that have a value in the field.
@@ -121,11 +135,13 @@ impl FieldIndex {
         self.remove_postings(row, &stale_keys);
     }
 
-    /// Like `set_row_values`, but a text index keeps the former postings until `purge_postings`.
-    /// Filters ignore them, and nothing else reads the postings of a text index.
+    /// Like `set_row_values`, but an unscored text index keeps the former postings until `purge_postings`.
+    /// Filters ignore them, and nothing else reads the postings of such an index.
     pub fn set_row_values_lazily(&mut self, row: Row, values: &FieldValues) {
         let stale_keys = self.replace_values(row, values);
-        if matches!(self.field_type, FieldType::Text(_)) && !stale_keys.is_empty() {
+        if matches!(&self.field_type, FieldType::Text(params) if !params.is_scored())
+            && !stale_keys.is_empty()
+        {
             self.stale_rows.insert(row);
             *self.stale_key_lists.get_mut(row) = Some(stale_keys.into());
         } else {
@@ -234,7 +250,7 @@ impl FieldIndex {
     fn register_term(&mut self, term: Term) -> bool {
         if !matches!(
             self.field_type,
-            FieldType::Keyword | FieldType::Uuid | FieldType::Text(_)
+            FieldType::Keyword | FieldType::PrefixKeyword | FieldType::Uuid | FieldType::Text(_)
         ) {
             return true;
         }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use liveshard_model::{FieldType, OrderValue};
+use liveshard_model::OrderValue;
 use liveshard_rows::Row;
 
 use crate::{
@@ -16,7 +16,8 @@ pub type Rank = u64;
 
 #[derive(Clone, Copy)]
 pub struct FieldOrder {
-    pub field_type: FieldType,
+    /// Otherwise the index is of integers or datetimes.
+    pub is_float: bool,
     pub is_descending: bool,
 }
 
@@ -24,9 +25,9 @@ impl FieldOrder {
     /// Returns the rank of the first value that does not precede `start_value`, or `None` if all
     /// values of the field's type do.
     pub fn find_start_rank(self, start_value: OrderValue) -> Option<Rank> {
-        let term = match (self.field_type, start_value) {
-            (FieldType::Float, OrderValue::Float(float)) => Term::from_float(float),
-            (FieldType::Float, OrderValue::Integer(integer)) => Term::from_float(integer as f64),
+        let term = match (self.is_float, start_value) {
+            (true, OrderValue::Float(float)) => Term::from_float(float),
+            (true, OrderValue::Integer(integer)) => Term::from_float(integer as f64),
             (_, OrderValue::Integer(integer)) => Term::from_integer(integer),
             (_, OrderValue::Float(float)) => {
                 let integer = match self.is_descending {
@@ -41,9 +42,9 @@ impl FieldOrder {
 
     pub fn decode_rank(self, rank: Rank) -> OrderValue {
         let key = self.apply_direction(rank);
-        match self.field_type {
-            FieldType::Float => OrderValue::Float(decode_float(key)),
-            _ => OrderValue::Integer(decode_integer(key)),
+        match self.is_float {
+            true => OrderValue::Float(decode_float(key)),
+            false => OrderValue::Integer(decode_integer(key)),
         }
     }
 

@@ -13,6 +13,7 @@ use crate::{
     expression::Expression,
     field_values::{Key, Term, decode_float, decode_integer},
     geo_keys::cover_geo_area,
+    keyword_prefixes::iterate_indexed_prefixes,
     pair_tree::KeyRange,
     row_test::{FieldFlag, RowTest},
 };
@@ -47,7 +48,7 @@ impl TermSet {
     fn get_ranges(
         &self,
         index: &FieldIndex,
-        build_ranges: fn(&mut dyn Iterator<Item = Key>) -> Vec<KeyRange>,
+        build_ranges: impl Fn(&mut dyn Iterator<Item = Key>) -> Vec<KeyRange>,
     ) -> Cow<'_, [KeyRange]> {
         if self.terms.iter().any(|&term| index.has_collision(term)) {
             let terms = self
@@ -65,7 +66,7 @@ impl TermSet {
 
 pub(crate) fn compile_predicate(
     predicate: &Predicate,
-    field_type: FieldType,
+    field_type: &FieldType,
 ) -> Expression<FieldTest> {
     // Tokens, timestamps and geo keys do not identify the stored value.
     let is_lossless = !matches!(
@@ -142,7 +143,7 @@ pub(crate) fn compile_predicate(
                 mode,
             },
             FieldType::Text(index_params),
-        ) if *params == index_params => {
+        ) if params == index_params => {
             let tokens = params.tokenize_query(text);
             let operands = tokens
                 .iter()
@@ -152,6 +153,15 @@ pub(crate) fn compile_predicate(
             return match mode {
                 TextMode::PhraseV1 | TextMode::Phrase => has_tokens.into_precondition(),
                 TextMode::AllTokens | TextMode::AnyToken => has_tokens,
+            };
+        }
+        (Predicate::MatchPrefix(prefix), FieldType::PrefixKeyword) if !prefix.is_empty() => {
+            let indexed_prefix =
+                (iterate_indexed_prefixes(prefix).last()).expect("the first character is indexed");
+            let test = has_term(vec![Term::from_keyword_prefix(indexed_prefix)]);
+            return match indexed_prefix == prefix {
+                true => test,
+                false => test.into_precondition(),
             };
         }
         (Predicate::Geo(area), FieldType::Geo) => {
@@ -172,12 +182,15 @@ pub(crate) fn compile_predicate(
 }
 
 /// Omits the operands that can only match a value that the index does not represent exactly.
-fn encode_operands(operands: &BTreeSet<MatchValue>, field_type: FieldType) -> Vec<Term> {
+fn encode_operands(operands: &BTreeSet<MatchValue>, field_type: &FieldType) -> Vec<Term> {
     let terms = operands
         .iter()
         .filter_map(|operand| match (operand, field_type) {
             (MatchValue::Keyword(string), FieldType::Keyword | FieldType::Uuid) => {
                 Some(Term::from_string(string))
+            }
+            (MatchValue::Keyword(string), FieldType::PrefixKeyword) => {
+                Some(Term::from_string(string).to_whole_keyword())
             }
             (MatchValue::Integer(integer), FieldType::Integer) => {
                 Some(Term::from_integer(*integer))
@@ -194,7 +207,7 @@ fn encode_operands(operands: &BTreeSet<MatchValue>, field_type: FieldType) -> Ve
 }
 
 /// Returns the terms that a uuid or float index has for stored values that equal `operands`.
-fn encode_lossy_operands(operands: &BTreeSet<MatchValue>, field_type: FieldType) -> Vec<Term> {
+fn encode_lossy_operands(operands: &BTreeSet<MatchValue>, field_type: &FieldType) -> Vec<Term> {
     sort_terms(
         operands
             .iter()
@@ -274,7 +287,9 @@ impl FieldTest {
             Self::AnyTerm(terms) => {
                 terms.get_ranges(index, |keys| keys.map(|key| key..=key).collect())
             }
-            Self::OtherTerm(terms) => terms.get_ranges(index, |keys| complement_keys(keys)),
+            Self::OtherTerm(terms) => terms.get_ranges(index, |keys| {
+                complement_keys(index.get_min_value_key(), keys)
+            }),
             Self::Ranges(ranges) => ranges.into(),
         };
         let test = Expression::Leaf(RowTest::Keys {
@@ -294,9 +309,9 @@ pub(crate) fn bind_rows(rows: &RowSet) -> Expression<RowTest<'_>> {
     Expression::Leaf(RowTest::Rows(rows, None))
 }
 
-fn complement_keys(sorted_keys: impl Iterator<Item = Key>) -> Vec<KeyRange> {
+fn complement_keys(min_key: Key, sorted_keys: impl Iterator<Item = Key>) -> Vec<KeyRange> {
     let mut ranges = Vec::new();
-    let mut next_start = Some(Key::MIN);
+    let mut next_start = Some(min_key);
     for key in sorted_keys {
         ranges.extend(
             next_start

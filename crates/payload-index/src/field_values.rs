@@ -1,5 +1,7 @@
 //! The encoding of payload values as 64-bit keys. Stored indexes depend on it.
 
+use std::collections::BTreeMap;
+
 use liveshard_model::{
     FieldType, GeoPoint, JsonObject, JsonPath, convert_to_integer, flatten_values, normalize_uuid,
     parse_datetime,
@@ -7,7 +9,10 @@ use liveshard_model::{
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{ValueRules, geo_keys::encode_geo_point, value_rules::has_same_v1_term};
+use crate::{
+    ValueRules, geo_keys::encode_geo_point, keyword_prefixes::iterate_indexed_prefixes,
+    text_scoring::MAX_LENGTH_KEY, value_rules::has_same_v1_term,
+};
 
 /// Keys of numbers and datetimes preserve order. Keys of strings are hashes.
 pub(crate) type Key = u64;
@@ -46,8 +51,11 @@ impl Term {
     }
 
     pub fn from_string(string: &str) -> Self {
-        let [key, fingerprint, ..]: [u64; 4] =
-            bytemuck::cast(*blake3::hash(string.as_bytes()).as_bytes());
+        Self::from_bytes(string.as_bytes())
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+        let [key, fingerprint, ..]: [u64; 4] = bytemuck::cast(*blake3::hash(bytes).as_bytes());
         Self {
             key: key.max(MIN_KEY),
             fingerprint,
@@ -148,6 +156,8 @@ struct ValueEncoder<F> {
     /// A long text has far more tokens than distinct terms.
     deduplication_threshold: usize,
     can_hold_terms: F,
+    /// The tokens of a scored text index, until `into_values`.
+    frequencies: BTreeMap<Term, u32>,
 }
 
 impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
@@ -157,30 +167,63 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
             values: FieldValues::default(),
             deduplication_threshold: 1 << 16,
             can_hold_terms,
+            frequencies: BTreeMap::new(),
         }
     }
 
     fn add_element(&mut self, element: &Value) {
-        let field_type = self.field_type;
+        let field_type = &self.field_type.clone();
         self.values.flags.is_populated = true;
         self.values.flags.is_null |= element.is_null();
         if self.values.is_outdated() {
             return;
         }
         if let (FieldType::Text(params), Value::String(text)) = (field_type, element) {
-            params.visit_document_tokens(text, |token| {
-                if !self.values.is_outdated() {
-                    self.add_term(Term::from_string(token));
-                }
+            params.visit_document_tokens(text, |token| match params.is_scored() {
+                _ if self.values.is_outdated() => {}
+                true => self.count_token(Term::from_string(token)),
+                false => self.add_term(Term::from_string(token)),
             });
         } else if let Some(term) = encode_value(field_type, element) {
             if !has_same_v1_term(field_type, element, term) {
                 self.values.flags.rules = Some(ValueRules::V2);
             }
+            if let (FieldType::PrefixKeyword, Value::String(keyword)) = (field_type, element) {
+                (self.values.terms)
+                    .extend(iterate_indexed_prefixes(keyword).map(Term::from_keyword_prefix));
+            }
             self.add_term(term);
         } else {
             self.values.flags.is_partial |= !element.is_null();
         }
+    }
+
+    fn count_token(&mut self, term: Term) {
+        *self.frequencies.entry(term).or_default() += 1;
+        if self.frequencies.len() >= self.deduplication_threshold {
+            self.deduplication_threshold *= 2;
+            // An entry of the map takes as much memory as three terms.
+            if !(self.can_hold_terms)(4 * self.frequencies.len()) {
+                self.frequencies.clear();
+                self.values.defer_terms();
+            }
+        }
+    }
+
+    /// Converts `frequencies` to the terms that `text_scoring` describes.
+    fn encode_frequencies(&mut self) {
+        let (FieldValues { terms, flags }, mut length) = (&mut self.values, 0);
+        for (term, frequency) in std::mem::take(&mut self.frequencies) {
+            let bits = (0..u32::BITS).take_while(|bit| (frequency - 1) >> bit > 0);
+            let set_bits = bits.filter(|bit| ((frequency - 1) >> bit) & 1 == 1);
+            terms.extend(set_bits.map(|bit| term.to_frequency_bit(bit)).chain([term]));
+            length += frequency;
+        }
+        // A hash among the keys of lengths has no term.
+        let term_count = terms.len();
+        terms.retain(|term| term.key > MAX_LENGTH_KEY);
+        flags.is_partial |= terms.len() < term_count;
+        terms.push(Term::from_length(length));
     }
 
     fn add_term(&mut self, term: Term) {
@@ -201,14 +244,20 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
     }
 
     fn into_values(mut self) -> FieldValues {
+        if !self.frequencies.is_empty() {
+            self.encode_frequencies();
+        }
         self.deduplicate_terms();
         self.values
     }
 }
 
-pub(crate) fn encode_value(field_type: FieldType, value: &Value) -> Option<Term> {
+pub(crate) fn encode_value(field_type: &FieldType, value: &Value) -> Option<Term> {
     match (field_type, value) {
         (FieldType::Keyword, Value::String(string)) => Some(Term::from_string(string)),
+        (FieldType::PrefixKeyword, Value::String(string)) => {
+            Some(Term::from_string(string).to_whole_keyword())
+        }
         (FieldType::Uuid, Value::String(string)) => {
             Some(Term::from_string(&normalize_uuid(string)))
         }

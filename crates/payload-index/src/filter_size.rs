@@ -71,9 +71,19 @@ impl FilterSize {
             }
             Predicate::MatchText { text, params, .. } => {
                 self.decoded_bytes += text.len();
+                let analysis = params
+                    .as_ref()
+                    .and_then(|params| params.analysis.as_deref());
+                if let Some(analysis) = analysis {
+                    self.decoded_bytes += analysis.count_custom_stop_word_bytes()
+                        + analysis.custom_stop_words.len() * 2 * size_of::<String>();
+                }
                 // This bounds the tokens of every tokenizer.
-                let words = text.split(|character: char| !character.is_alphanumeric());
-                self.add_tests(params.map_or(0, |_| words.count()));
+                let is_multilingual = analysis.is_some_and(|analysis| analysis.is_multilingual);
+                let words = text.split(|character: char| {
+                    !character.is_alphanumeric() || (is_multilingual && !character.is_ascii())
+                });
+                self.add_tests(params.as_ref().map_or(0, |_| words.count()));
             }
             Predicate::MatchPrefix(text) | Predicate::MatchSubstring(text) => {
                 self.decoded_bytes += text.len();

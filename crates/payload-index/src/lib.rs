@@ -19,9 +19,11 @@ mod field_test;
 mod field_values;
 mod filter_size;
 mod geo_keys;
+mod keyword_prefixes;
 mod pair_tree;
 mod possible_rows;
 mod row_test;
+mod text_scoring;
 mod value_rules;
 
 pub use bound_filter::{BoundFilter, Estimate, Matches};
@@ -36,4 +38,5 @@ pub use field_values::{FieldValues, Term, encode_value_text, encode_values, extr
 pub use filter_size::{FilterSize, estimate_path_bytes};
 pub use possible_rows::PossibleRows;
 pub use row_test::{ROW_TEST_COST_NS, RowSource};
+pub use text_scoring::{TermFrequency, TextStatistics};
 pub use value_rules::{FieldValuesV1, ValueRules};

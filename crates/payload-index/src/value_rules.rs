@@ -19,7 +19,7 @@ pub enum ValueRules {
 }
 
 /// `term` is the encoding of `value` under `ValueRules::V2`.
-pub(crate) fn has_same_v1_term(field_type: FieldType, value: &Value, term: Term) -> bool {
+pub(crate) fn has_same_v1_term(field_type: &FieldType, value: &Value, term: Term) -> bool {
     match (field_type, value) {
         (FieldType::Uuid, Value::String(text)) => normalize_uuid(text) == *text,
         (FieldType::Datetime, Value::String(text)) => parse_datetime_v1(text).is_some(),
@@ -35,7 +35,11 @@ fn may_be_outdated(field_type: FieldType, is_partial: bool) -> bool {
     match field_type {
         FieldType::Uuid => true,
         FieldType::Integer | FieldType::Float | FieldType::Datetime => is_partial,
-        FieldType::Keyword | FieldType::Bool | FieldType::Text(_) | FieldType::Geo => false,
+        FieldType::Keyword
+        | FieldType::PrefixKeyword
+        | FieldType::Bool
+        | FieldType::Text(_)
+        | FieldType::Geo => false,
     }
 }
 

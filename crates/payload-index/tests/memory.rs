@@ -9,12 +9,12 @@ const ROW_COUNT: u32 = 100_000;
 /// Writes every row twice, so the result includes the fragmentation that updates cause.
 fn measure_bytes_per_row(field_type: FieldType, generate_value: fn(u64) -> Value) -> f64 {
     let path = "field".parse().unwrap();
-    let mut index = FieldIndex::new(field_type);
+    let mut index = FieldIndex::new(field_type.clone());
     let allocations = allocation_counter::measure(|| {
         for write_index in 0..2 * ROW_COUNT {
             let hash = liveshard_model::PointId::Integer(write_index.into()).compute_hash();
             let payload = json!({"field": generate_value(hash)});
-            let values = extract_values(&path, field_type, payload.as_object().unwrap());
+            let values = extract_values(&path, field_type.clone(), payload.as_object().unwrap());
             index.set_row_values(write_index % ROW_COUNT, &values);
         }
     });
@@ -42,13 +42,14 @@ fn repeated_tokens_of_a_long_text_are_not_all_held() {
         lowercase: false,
         min_token_length: None,
         max_token_length: None,
+        analysis: None,
     });
     let (path, payload) = (
         "field".parse().unwrap(),
         json!({"field": "woolen jacket ".repeat(100_000)}),
     );
     let allocations = allocation_counter::measure(|| {
-        let values = extract_values(&path, field_type, payload.as_object().unwrap());
+        let values = extract_values(&path, field_type.clone(), payload.as_object().unwrap());
         assert_eq!(values.get_term_count(), 12);
     });
     assert!(allocations.bytes_max < 4 << 20, "{allocations:?}");

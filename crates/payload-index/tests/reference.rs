@@ -241,18 +241,28 @@ fn generate_payload() -> impl Strategy<Value = JsonObject> {
 }
 
 fn generate_text_params() -> impl Strategy<Value = TextParams> {
-    select(&[Tokenizer::Word, Tokenizer::Prefix][..]).prop_map(|tokenizer| TextParams {
-        tokenizer,
-        lowercase: true,
-        min_token_length: Some(2),
-        max_token_length: None,
-    })
+    let analysis = TextAnalysis {
+        stemmer_language: "english".parse().ok(),
+        custom_stop_words: ["red".to_owned()].into(),
+        is_scored: true,
+        ..Default::default()
+    };
+    let analyses = select(vec![None, None, Some(analysis.into())]);
+    (select(&[Tokenizer::Word, Tokenizer::Prefix][..]), analyses).prop_map(
+        |(tokenizer, analysis)| TextParams {
+            tokenizer,
+            lowercase: true,
+            min_token_length: Some(2),
+            max_token_length: None,
+            analysis,
+        },
+    )
 }
 
 fn generate_schema() -> impl Strategy<Value = BTreeMap<JsonPath, FieldType>> {
     use FieldType::*;
     let field_type = prop_oneof![
-        4 => select(&[Keyword, Integer, Float, Bool, Datetime, Uuid, Geo][..]),
+        4 => select(&[Keyword, PrefixKeyword, Integer, Float, Bool, Datetime, Uuid, Geo][..]),
         1 => generate_text_params().prop_map(Text),
     ];
     vec((generate_path(), field_type), 0..16).prop_map(BTreeMap::from_iter)
@@ -295,7 +305,8 @@ fn generate_predicate() -> impl Strategy<Value = Predicate> {
             .prop_map(|(text, params, mode)| {
                 Predicate::MatchText { text: text.into(), params, mode }
             }),
-        1 => select(STRINGS).prop_map(|text| Predicate::MatchPrefix(text.into())),
+        2 => (select(STRINGS), 0..40usize)
+            .prop_map(|(text, length)| Predicate::MatchPrefix(text.chars().take(length).collect())),
         3 => generate_geo_area().prop_map(Predicate::Geo),
         3 => generate_range([FLOATS, &[f64::INFINITY, f64::NEG_INFINITY]].concat())
             .prop_map(Predicate::Range),
@@ -398,12 +409,12 @@ proptest! {
         payloads in vec(generate_irregular_payload(), 20),
     ) {
         for (path, field_type) in schema {
-            let order = FieldOrder { field_type, is_descending: false };
+            let order = FieldOrder { is_float: field_type == FieldType::Float, is_descending: false };
             for payload in &payloads {
-                let expected = order.iterate_value_ranks(extract_values(&path, field_type, payload));
+                let expected = order.iterate_value_ranks(extract_values(&path, field_type.clone(), payload));
                 let text = Payload::from_object(payload);
                 let actual = (path.iterate_elements(&text))
-                    .flat_map(|element| order.iterate_value_ranks(encode_values(field_type, &[&element])));
+                    .flat_map(|element| order.iterate_value_ranks(encode_values(field_type.clone(), &[&element])));
                 assert_eq!(BTreeSet::from_iter(actual), BTreeSet::from_iter(expected), "{payload:?}");
             }
         }
@@ -417,8 +428,8 @@ proptest! {
                 unreachable!("a path starts with a key");
             };
             let text = payload.find_value_texts(&[key])[0];
-            let mut expected = extract_values(&path, field_type, &payload.to_object());
-            assert_eq!(encode_value_text(&path, field_type, text, |_| true), expected);
+            let mut expected = extract_values(&path, field_type.clone(), &payload.to_object());
+            assert_eq!(encode_value_text(&path, field_type.clone(), text, |_| true), expected);
             if expected.get_term_count() > 0 {
                 expected.defer_terms();
             }
@@ -452,7 +463,7 @@ proptest! {
             let mut rows = Vec::from_iter((0..80).map(|row| (row, index.get_row_values(row))));
             for (row, values) in rows.iter_mut().step_by(3) {
                 if let Some(payload) = shard.payloads.get(row) {
-                    *values = FieldValues::from_v1(extract_v1_values(path, field_type, payload), field_type);
+                    *values = FieldValues::from_v1(extract_v1_values(path, field_type.clone(), payload), field_type.clone());
                 }
             }
             for (_, values) in rows.iter_mut().step_by(5).filter(|(_, values)| values.get_term_count() > 0) {
@@ -465,7 +476,7 @@ proptest! {
         for filter in &filters {
             shard.check_filter(filter, &shard.compile_filter(filter));
             snapshot.check_filter(filter, &snapshot.compile_filter(filter));
-            let compiled = CompiledFilter::new(filter, &|path| other_schema.get(path).copied());
+            let compiled = CompiledFilter::new(filter, &|path| other_schema.get(path).cloned());
             shard.check_filter(filter, &compiled);
         }
     }
@@ -481,10 +492,10 @@ fn extract_v1_values(
         postcard::from_bytes(&postcard::to_stdvec(&values).unwrap()).unwrap()
     };
     let (mut terms, [is_populated, is_null, is_partial], rules) =
-        decode_fields(extract_values(path, field_type, payload));
+        decode_fields(extract_values(path, field_type.clone(), payload));
     if rules.is_some() {
         let v1_terms: BTreeSet<Term> = (path.iterate_elements(&Payload::from_object(payload)))
-            .map(|element| decode_fields(encode_values(field_type, &[&element])))
+            .map(|element| decode_fields(encode_values(field_type.clone(), &[&element])))
             .filter(|(.., rules)| rules.is_none())
             .flat_map(|(terms, ..)| terms)
             .collect();

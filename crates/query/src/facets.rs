@@ -107,7 +107,7 @@ pub async fn count_frequent_values(
         for (candidate, payload) in batch {
             let (sample, mut added_bytes) = (samples.get(&candidate), 0);
             let mut row_terms = BTreeSet::new();
-            for (term, value) in extract_facet_values(key, field_type, rules, &payload) {
+            for (term, value) in extract_facet_values(key, field_type.clone(), rules, &payload) {
                 if !row_terms.insert(term) {
                     continue;
                 }
@@ -302,8 +302,10 @@ pub fn merge_facet_counts(
     let mut terms = terms.collect_vec();
     if !terms.is_empty() {
         for (value, count) in &mut values {
-            if let Ok(index) =
-                terms.binary_search_by_key(&Term::from_facet_value(value), |term| term.0)
+            let find_index = |term| terms.binary_search_by_key(&term, |term| term.0).ok();
+            if let Some(index) = Term::list_facet_terms(value)
+                .into_iter()
+                .find_map(find_index)
             {
                 *count += std::mem::take(&mut terms[index].1);
             }

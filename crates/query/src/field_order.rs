@@ -58,7 +58,7 @@ pub async fn order_points(
         ..
     } = request;
     let order = FieldOrder {
-        field_type: *field_type,
+        is_float: *field_type == FieldType::Float,
         is_descending: order_by.is_descending,
     };
     let Some(start_rank) =
@@ -78,7 +78,7 @@ pub async fn order_points(
     let (mut entries, _scanned_memory) = scan_payloads(
         &selection,
         indexes.as_deref(),
-        &order_by.key,
+        (&order_by.key, field_type),
         order,
         start_rank,
         *limit,
@@ -264,7 +264,7 @@ impl Traversal {
 async fn scan_payloads(
     selection: &Arc<Selection>,
     indexes: Option<&[FieldIndex]>,
-    key: &JsonPath,
+    (key, field_type): (&JsonPath, &FieldType),
     order: FieldOrder,
     start_rank: Rank,
     limit: usize,
@@ -290,7 +290,7 @@ async fn scan_payloads(
         for (candidate, payload) in batch {
             let id = selection.views[candidate.shard_index].get_id(candidate.row);
             for element in key.iterate_elements(&payload) {
-                let values = encode_values(order.field_type, &[&element]);
+                let values = encode_values(field_type.clone(), &[&element]);
                 let ranks = order.iterate_value_ranks(values);
                 entries.extend(
                     (ranks.filter(|&rank| rank >= start_rank)).map(|rank| (rank, id, candidate)),

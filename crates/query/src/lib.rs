@@ -8,6 +8,7 @@
 //! read bounded batches and yield between them. See `journal/decisions/filter-planner.md`.
 
 mod batch_reader;
+mod best_hits;
 mod candidates;
 mod estimate_errors;
 mod examples;
@@ -29,11 +30,12 @@ mod selection;
 mod shard_groups;
 mod similarity;
 mod sparse;
+mod text;
 
 use std::sync::Arc;
 
 use liveshard_model::{Filter, Result, Statistics};
-pub use liveshard_payload_index::ValueRules;
+pub use liveshard_payload_index::{TextStatistics, ValueRules};
 use liveshard_runtime::Runtime;
 use liveshard_storage::View;
 
@@ -61,6 +63,7 @@ pub use shard_groups::{
 };
 pub use similarity::convert_to_score;
 pub use sparse::{Frequencies, SparseRequest, count_sparse_frequencies, search_sparse_vectors};
+pub use text::{TextRequest, TextSearch};
 
 /// One view of each of a set of distinct shards of one collection.
 pub type Views = Arc<[Arc<View>]>;

@@ -1,31 +1,26 @@
 //! Exact search of sparse vectors, and the frequencies of the `idf` modifier.
 
-use std::{cmp::Ordering, collections::BinaryHeap, ops::AddAssign, sync::Arc};
+use std::{ops::AddAssign, sync::Arc};
 
 use liveshard_index::Candidate;
-use liveshard_model::{
-    Distance, Filter, Projection, Result, ScoredRecord, SparseVector, Vector, VectorName,
-};
-use liveshard_rows::{Bitset, Row, RowSet};
+use liveshard_model::{Filter, Projection, Result, ScoredRecord, SparseVector, Vector, VectorName};
+use liveshard_rows::{Bitset, RowSet};
 use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
-use liveshard_sparse_index::{Collector, compute_idf, compute_score, iterate_common_positions};
-use liveshard_storage::VectorColumn;
+use liveshard_sparse_index::{compute_idf, compute_score, iterate_common_positions};
+use liveshard_storage::{VectorColumn, View};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Views,
     batch_reader::{Batches, iterate_shard_rows, read_vectors},
-    rescoring::{ScoredCandidate, compare_ranks},
-    retrieve::read_records,
-    selection::{Selection, ShardFilters},
+    best_hits::{Ranking, ShardCollector},
+    selection::Selection,
 };
 
 /// The approximate costs of one posting, of finding one list, and of scoring one stored vector.
 const POSTING_COST_NS: f64 = 2.0;
 const LIST_COST_NS: f64 = 200.0;
 const RECORD_COST_NS: f64 = 2_000.0;
-/// While payloads reject too many hits, each search has this many times the depth of the previous one.
-const DEPTH_FACTOR: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SparseRequest {
@@ -197,148 +192,31 @@ pub async fn search_sparse_vectors(
             Vec::from_iter(matches.into_iter().map(|matches| matches.possible_rows))
         }
     };
-    let mut depth = request.limit;
-    let hits = loop {
-        let byte_count = 3 * depth.min(selection.row_count) * size_of::<ScoredCandidate>();
-        let _hits = reserve_temporary_memory(byte_count).await?;
-        let mut best = BestHits::new(depth, request.score_threshold);
-        // A filter that is bound lazily cannot be held across a read.
-        let mut scanned_hits = Vec::new();
-        let add_vector = |candidate, vector: SparseVector| {
-            scanned_hits
-                .extend(compute_score(request.get_query(), vector).map(|score| (candidate, score)));
-        };
-        let scanned_count: usize = scanned_rows.iter().map(RowSet::len).sum();
-        let _scanned_hits =
-            reserve_temporary_memory(2 * scanned_count * size_of::<(Candidate, f32)>()).await?;
-        request
-            .visit_vectors(views, &scanned_rows, add_vector)
-            .await?;
-        let job_request = request.clone();
-        let rank_hits = move |selection: &Selection| {
-            let filters = selection.bind_lazily();
-            let mut collector = ShardCollector {
-                best: &mut best,
-                selection,
-                filters,
-                shard_index: 0,
-            };
-            for (Candidate { shard_index, row }, score) in scanned_hits {
-                if score >= collector.get_min_score() {
-                    collector.shard_index = shard_index;
-                    collector.add_hit(row, score);
-                }
-            }
-            if reads_index {
-                for (shard_index, column) in
-                    job_request.iterate_columns(&selection.views).enumerate()
-                {
-                    collector.shard_index = shard_index;
-                    (column.get_sparse_index())
-                        .search_vectors(job_request.get_query(), &mut collector);
-                }
-            }
-            Vec::from_iter(best.hits.into_sorted_vec().into_iter().map(|hit| hit.0))
-        };
-        let hit_count = scanned_count + depth.min(selection.row_count);
-        let cost_ns = selection.binding_cost_ns
-            + hit_count as f64 * LIST_COST_NS
-            + if reads_index { index_cost_ns } else { 0.0 };
-        let possible_hits = selection.run_job(cost_ns, rank_hits).await;
-        let hits =
-            (selection.take_matches(&possible_hits, |hit| hit.candidate, request.limit)).await?;
-        if hits.len() == request.limit || possible_hits.len() < depth {
-            break hits;
-        }
-        depth *= DEPTH_FACTOR;
+    let scanned_count: usize = scanned_rows.iter().map(RowSet::len).sum();
+    let _scanned_hits =
+        reserve_temporary_memory(2 * scanned_count * size_of::<(Candidate, f32)>()).await?;
+    let mut scanned_hits = Vec::new();
+    let add_vector = |candidate, vector: SparseVector| {
+        scanned_hits
+            .extend(compute_score(request.get_query(), vector).map(|score| (candidate, score)));
     };
-    let candidates = Vec::from_iter(hits.iter().map(|hit| hit.candidate));
-    let records = read_records(views, &candidates, &request.projection).await?;
-    let scores = hits.iter().map(|hit| hit.score);
-    Ok((scores
-        .zip(records)
-        .map(|(score, record)| ScoredRecord { score, record }))
-    .collect())
-}
-
-/// A better hit is less.
-struct RankedHit(ScoredCandidate);
-
-impl Ord for RankedHit {
-    fn cmp(&self, Self(other): &Self) -> Ordering {
-        compare_ranks(
-            Distance::Dot,
-            (self.0.score, self.0.id),
-            (other.score, other.id),
-        )
-    }
-}
-
-impl PartialOrd for RankedHit {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for RankedHit {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for RankedHit {}
-
-/// All shards of a node share it, so the hits of one let the search skip postings of the others.
-struct BestHits {
-    hits: BinaryHeap<RankedHit>,
-    limit: usize,
-    min_score: f32,
-}
-
-impl BestHits {
-    fn new(limit: usize, score_threshold: Option<f32>) -> Self {
-        Self {
-            hits: BinaryHeap::new(),
-            limit,
-            min_score: score_threshold.map_or(f32::NEG_INFINITY, f32::next_up),
+    (request.visit_vectors(views, &scanned_rows, add_vector)).await?;
+    let job_request = request.clone();
+    let search_shard = move |view: &View, collector: &mut ShardCollector| {
+        if reads_index {
+            let column = view.get_vector_column(&job_request.vector_name);
+            (column
+                .expect("the vector name is validated")
+                .get_sparse_index())
+            .search_vectors(job_request.get_query(), collector);
         }
-    }
-
-    fn push_hit(&mut self, hit: RankedHit) {
-        if self.hits.len() < self.limit {
-            self.hits.push(hit);
-        } else if let Some(mut worst) = self.hits.peek_mut()
-            && hit < *worst
-        {
-            *worst = hit;
-        }
-        if let Some(worst) = self.hits.peek().filter(|_| self.hits.len() == self.limit) {
-            self.min_score = worst.0.score;
-        }
-    }
-}
-
-/// Passes on the hits of one shard that the payload indexes do not rule out.
-struct ShardCollector<'a> {
-    best: &'a mut BestHits,
-    selection: &'a Selection,
-    filters: ShardFilters<'a>,
-    shard_index: usize,
-}
-
-impl Collector for ShardCollector<'_> {
-    fn get_min_score(&self) -> f32 {
-        self.best.min_score
-    }
-
-    fn add_hit(&mut self, row: Row, score: f32) {
-        let shard_index = self.shard_index;
-        if self.filters.get_filter(shard_index).is_possible_match(row) {
-            self.best.push_hit(RankedHit(ScoredCandidate {
-                score,
-                id: self.selection.views[shard_index].get_id(row),
-                candidate: Candidate { shard_index, row },
-            }));
-        }
-    }
+    };
+    let ranking = Ranking {
+        limit: request.limit,
+        score_threshold: request.score_threshold,
+        projection: &request.projection,
+        scanned_hits,
+        index_cost_ns: if reads_index { index_cost_ns } else { 0.0 },
+    };
+    ranking.read_best_hits(&selection, search_shard).await
 }

@@ -68,9 +68,10 @@ fn compare_hits(
             return compare_ordered_records(order_by, &left.record, &right.record);
         }
         QueryTarget::RandomOrder => return Ordering::Equal,
-        QueryTarget::Examples(_) | QueryTarget::Fusion(_) | QueryTarget::Formula(_) => {
-            Distance::Dot
-        }
+        QueryTarget::Examples(_)
+        | QueryTarget::Fusion(_)
+        | QueryTarget::Formula(_)
+        | QueryTarget::Text(_) => Distance::Dot,
         QueryTarget::Nearest(_) | QueryTarget::Recommend { .. } | QueryTarget::Mmr { .. } => {
             resolved.collection.config.vectors[&query.vector_name].distance
         }

@@ -26,6 +26,7 @@ mod shard_groups;
 mod shard_reader;
 mod sparse_rounds;
 mod sparse_search;
+mod text_search;
 mod view_loads;
 
 pub use fan_out::read_shards;

@@ -140,7 +140,7 @@ impl ReadOperation for CountFacets {
             views,
             &self.filter,
             &self.key,
-            self.field_type,
+            self.field_type.clone(),
             ValueRules::V1,
         )
         .await
@@ -175,7 +175,7 @@ impl ReadOperation for CountFrequentFacets {
             views,
             filter,
             key,
-            *field_type,
+            field_type.clone(),
             ValueRules::V2,
             self.read_count,
         )

@@ -30,6 +30,7 @@ use crate::{
     search_dispatch::run_searches,
     sparse_rounds::run_sparse_searches,
     sparse_search::SparseSearch,
+    text_search::query_text,
 };
 
 /// The score of each hit of a query without a vector.
@@ -144,6 +145,12 @@ pub(crate) async fn execute_queries(
                     executor, resolved, &request, examples, is_paged,
                 ))
                 .await?;
+                retain_hits(&results[index])?;
+                continue;
+            }
+            QueryTarget::Text(query) => {
+                results[index] =
+                    Box::pin(query_text(&executor.reader, resolved, &request, query)).await?;
                 retain_hits(&results[index])?;
                 continue;
             }

@@ -86,7 +86,7 @@ fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {
             .flatten()
             .all(|condition| match condition {
                 Condition::Field { key, predicate } => (schema.get(key))
-                    .is_some_and(|field| is_decided_by_index(predicate, field.field_type)),
+                    .is_some_and(|field| is_decided_by_index(predicate, field.field_type.clone())),
                 Condition::HasId(_) => true,
                 Condition::Filter(filter) => is_indexed(filter, schema),
                 _ => false,
@@ -97,8 +97,10 @@ fn is_decided_by_index(predicate: &Predicate, field_type: FieldType) -> bool {
     use {FieldType::*, Predicate::*};
     matches!(
         (predicate, field_type),
-        (MatchAny(_), Keyword | Integer | Float | Bool | Uuid)
-            | (MatchAnyUuid(_), Uuid)
+        (
+            MatchAny(_),
+            Keyword | PrefixKeyword | Integer | Float | Bool | Uuid
+        ) | (MatchAnyUuid(_), Uuid)
             | (Range(_) | ExactRange(_), Integer | Float)
             | (DatetimeRange(_) | DatetimeRangeV1(_), Datetime)
     )

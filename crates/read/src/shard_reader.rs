@@ -18,6 +18,7 @@ use crate::{
     remote_part::{RemoteParts, register_part_handler},
     serving::ReadServer,
     sparse_search::SearchSparse,
+    text_search::SearchText,
 };
 
 /// Runs a [`ReadOperation`] on one replica of each shard, and serves those of other nodes.
@@ -59,6 +60,7 @@ impl ShardReader {
         reader.register_operation::<Sample>();
         reader.register_operation::<SearchByExamples>();
         reader.register_operation::<SearchSparse>();
+        reader.register_operation::<SearchText>();
         reader.register_operation::<FindIds>();
         reader.register_operation::<FindVersions>();
         reader.register_operation::<CollectStatistics>();

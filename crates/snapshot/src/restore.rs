@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
-    CollectionId, Error, GlobalShardId, NodeId, PayloadSchema, ReplicaCondition, RestoreId,
-    RestoreInput, RestoreOptions, Result, ShardId, SnapshotScope, validate_name,
+    ClusterVersion, CollectionId, Error, GlobalShardId, NodeId, PayloadSchema, ReplicaCondition,
+    RestoreId, RestoreInput, RestoreOptions, Result, ShardId, SnapshotScope, validate_name,
 };
 use liveshard_read::{CollectStatistics, read_shards};
 use liveshard_routing::{ResolvedCollection, read_current_map};
@@ -143,6 +143,16 @@ async fn plan_destination(
         restores.cluster.read_linearizable_map().await?,
         &scope.collection_name,
     );
+    for (key, schema) in &index.config.payload_schema {
+        let min_version = schema.get_min_cluster_version();
+        if min_version > map.cluster_version.max(ClusterVersion::MINIMUM) {
+            return Err(Error::InvalidInput(format!(
+                "Cannot restore into {scope}: the snapshot's payload index of `{key}` needs cluster \
+                 version {min_version}, but the cluster has version {}. Finish the upgrade first",
+                map.cluster_version
+            )));
+        }
+    }
     if scope.shard_id.is_none() && map.resolve_name(name).is_none() {
         validate_name(name)?;
         let mut request = index.to_create_request();

@@ -86,7 +86,7 @@ pub(crate) fn find_field_text<'a>(path: &JsonPath, payload: &'a Payload) -> Opti
     }
 }
 
-/// A text index can have one posting per byte.
+/// A text or prefix index can have one posting per byte.
 pub(crate) fn estimate_indexing_cost_ns(
     field_indexes: &FieldIndexes,
     updates: &[FieldUpdate],
@@ -96,7 +96,7 @@ pub(crate) fn estimate_indexing_cost_ns(
     let count_postings = |index: &FieldIndex| {
         let old_counts = updates.iter().map(|update| index.get_key_count(update.row));
         let new_count = match index.get_field_type() {
-            FieldType::Text(_) => payload_bytes,
+            FieldType::Text(_) | FieldType::PrefixKeyword => payload_bytes,
             _ => updates.len(),
         };
         old_counts.sum::<usize>() + new_count

@@ -190,7 +190,7 @@ impl View {
         let fields = self.targets.payload_schema.iter();
         fields
             .filter(|(path, _)| self.get_field_index(path).is_none())
-            .map(|(path, schema)| (path, schema.field_type))
+            .map(|(path, schema)| (path, schema.field_type.clone()))
     }
 
     /// The index and the target codebook of each column with rows outside that codebook.

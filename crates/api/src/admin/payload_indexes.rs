@@ -1,16 +1,19 @@
 //! Payload index schemas. `FieldSchema::tuning` holds the JSON form of the index parameters, or an
 //! empty object if the client gave only a type.
 
+use std::sync::Arc;
+
 use liveshard_model::{
-    Error, FieldSchema, FieldType, JsonPath, Result, Service, TextParams, Tokenizer, TuningParams,
+    Error, FieldSchema, FieldType, JsonPath, Language, Result, Service, TextAnalysis, TextParams,
+    Tokenizer, TuningParams,
 };
 use qdrant_client::qdrant::{
     self as proto, payload_index_params::IndexParams, stemming_algorithm::StemmingParams,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{
-    json_form::{JsonEnum, JsonForm, map_messages},
+    json_form::{JsonEnum, JsonForm, build_object, build_type_error, map_messages},
     json_messages::MEMORY,
     tuning::{decode_tuning, encode_tuning},
 };
@@ -30,7 +33,7 @@ map_messages! {
     proto::GeoIndexParams { on_disk, enable_hnsw, memory in MEMORY, nested }
     proto::TextIndexParams {
         tokenizer in TOKENIZER, lowercase, min_token_len, max_token_len, ascii_folding,
-        phrase_matching, on_disk, enable_hnsw, memory in MEMORY, nested,
+        phrase_matching, stopwords, stemmer, on_disk, enable_hnsw, memory in MEMORY, nested,
     }
     proto::BoolIndexParams { on_disk, enable_hnsw, memory in MEMORY, nested }
     proto::DatetimeIndexParams { is_principal, on_disk, enable_hnsw, memory in MEMORY, nested }
@@ -70,7 +73,13 @@ impl JsonForm for IndexParams {
             Self::IntegerIndexParams(params) => params.to_json()?,
             Self::FloatIndexParams(params) => params.to_json()?,
             Self::GeoIndexParams(params) => params.to_json()?,
-            Self::TextIndexParams(params) => add_default_tokenizer(params.to_json()?),
+            Self::TextIndexParams(params) => {
+                let mut json = add_default_tokenizer(params.to_json()?);
+                if params.scoring.is_some() {
+                    json["scoring"] = json!({"type": "bm25"});
+                }
+                json
+            }
             Self::BoolIndexParams(params) => params.to_json()?,
             Self::DatetimeIndexParams(params) => params.to_json()?,
             Self::UuidIndexParams(params) => params.to_json()?,
@@ -96,9 +105,7 @@ impl JsonForm for IndexParams {
                 Float => Self::FloatIndexParams(JsonForm::from_json(value, path)?),
                 Geo => Self::GeoIndexParams(JsonForm::from_json(value, path)?),
                 Text => Self::TextIndexParams(proto::TextIndexParams {
-                    stopwords: read_presence(&value["stopwords"]),
-                    stemmer: read_presence(&value["stemmer"]),
-                    scoring: read_presence(&value["scoring"]),
+                    scoring: read_scoring(&value["scoring"], &format!("{path}.scoring"))?,
                     ..JsonForm::from_json(&add_default_tokenizer(value.clone()), path)?
                 }),
                 Bool => Self::BoolIndexParams(JsonForm::from_json(value, path)?),
@@ -113,6 +120,70 @@ impl JsonForm for IndexParams {
 fn read_presence<T: Default>(option: &Value) -> Option<T> {
     let is_disabled = option.is_null() || option == false || option["type"] == "none";
     (!is_disabled).then(T::default)
+}
+
+fn read_scoring(option: &Value, path: &str) -> Result<Option<proto::TextScoringParams>> {
+    match option {
+        Value::Null | Value::Bool(false) => Ok(None),
+        _ if option == true || option["type"] == "bm25" => Ok(Some(Default::default())),
+        _ => Err(build_type_error(
+            option,
+            path,
+            r#"a boolean or {"type": "bm25"}"#,
+        )),
+    }
+}
+
+impl JsonForm for proto::StopwordsSet {
+    /// Qdrant returns a single language as a string.
+    fn to_json(&self) -> Option<Value> {
+        if let ([language], []) = (&*self.languages, &*self.custom) {
+            return language.to_json();
+        }
+        let lists = [("languages", &self.languages), ("custom", &self.custom)];
+        Some(build_object(lists.map(|(key, list)| {
+            (key, list.to_json().filter(|_| !list.is_empty()))
+        })))
+    }
+
+    fn from_json(value: &Value, path: &str) -> Result<Self> {
+        let read_list = |key| {
+            Option::from_json(&value[key], &format!("{path}.{key}")).map(Option::unwrap_or_default)
+        };
+        let (languages, custom) = match value {
+            Value::String(language) => (vec![language.clone()], Vec::new()),
+            Value::Object(_) => (read_list("languages")?, read_list("custom")?),
+            _ => return Err(build_type_error(value, path, "a language or an object")),
+        };
+        Ok(Self { languages, custom })
+    }
+}
+
+impl JsonForm for proto::StemmingAlgorithm {
+    fn to_json(&self) -> Option<Value> {
+        Some(match self.stemming_params.as_ref()? {
+            StemmingParams::Snowball(params) => {
+                json!({"type": "snowball", "language": params.language})
+            }
+            StemmingParams::Disabled(_) => json!({"type": "none"}),
+        })
+    }
+
+    fn from_json(value: &Value, path: &str) -> Result<Self> {
+        let params = match i32::from_json_name(
+            &value["type"],
+            &format!("{path}.type"),
+            &["none", "snowball"],
+        )? {
+            0 => StemmingParams::Disabled(Default::default()),
+            _ => StemmingParams::Snowball(proto::SnowballParams {
+                language: String::from_json(&value["language"], &format!("{path}.language"))?,
+            }),
+        };
+        Ok(Self {
+            stemming_params: Some(params),
+        })
+    }
 }
 
 pub async fn create_index(
@@ -154,7 +225,12 @@ pub fn convert_index(
         .transpose()?
         .unwrap_or_default();
     let field_type = match index_type {
-        proto::FieldType::Keyword => FieldType::Keyword,
+        proto::FieldType::Keyword => match params {
+            Some(IndexParams::KeywordIndexParams(params)) if params.prefix.is_some() => {
+                FieldType::PrefixKeyword
+            }
+            _ => FieldType::Keyword,
+        },
         proto::FieldType::Integer => FieldType::Integer,
         proto::FieldType::Float => FieldType::Float,
         proto::FieldType::Bool => FieldType::Bool,
@@ -173,37 +249,47 @@ pub fn convert_index(
 }
 
 fn convert_text_params(params: proto::TextIndexParams) -> Result<TextParams> {
-    let has_stemmer = params.stemmer.is_some_and(|stemmer| {
-        !matches!(stemmer.stemming_params, Some(StemmingParams::Disabled(_)))
-    });
-    reject_feature(has_stemmer, "`stemmer` in a text index")?;
-    reject_feature(params.stopwords.is_some(), "`stopwords` in a text index")?;
-    reject_feature(params.scoring.is_some(), "`scoring` in a text index")?;
-    reject_feature(
-        params.ascii_folding == Some(true),
-        "`ascii_folding` in a text index",
-    )?;
+    let lowercase = params.lowercase.unwrap_or(true);
+    let mut analysis = TextAnalysis {
+        is_multilingual: params.tokenizer() == proto::TokenizerType::Multilingual,
+        folds_to_ascii: params.ascii_folding == Some(true),
+        is_scored: params.scoring.is_some(),
+        ..Default::default()
+    };
+    if let Some(StemmingParams::Snowball(stemmer)) =
+        params.stemmer.and_then(|stemmer| stemmer.stemming_params)
+    {
+        analysis.stemmer_language = Some(Language::from_stemmer_name(&stemmer.language)?);
+    }
+    if let Some(stop_words) = &params.stopwords {
+        analysis.add_stop_words(&stop_words.languages, &stop_words.custom, lowercase)?;
+    }
     let tokenizer = match params.tokenizer.try_into() {
-        Ok(proto::TokenizerType::Unknown | proto::TokenizerType::Word) => Tokenizer::Word,
+        Ok(
+            proto::TokenizerType::Unknown
+            | proto::TokenizerType::Word
+            | proto::TokenizerType::Multilingual,
+        ) => Tokenizer::Word,
         Ok(proto::TokenizerType::Whitespace) => Tokenizer::Whitespace,
         Ok(proto::TokenizerType::Prefix) => Tokenizer::Prefix,
         _ => {
             return Err(build_unsupported_error(
-                "a `tokenizer` other than word, whitespace and prefix",
+                "a `tokenizer` other than word, whitespace, prefix and multilingual",
             ));
         }
     };
     Ok(TextParams {
         tokenizer,
-        lowercase: params.lowercase.unwrap_or(true),
+        lowercase,
         min_token_length: params.min_token_len.map(|length| length as usize),
         max_token_length: params.max_token_len.map(|length| length as usize),
+        analysis: (analysis != TextAnalysis::default()).then(|| Arc::new(analysis)),
     })
 }
 
 pub fn describe_index(schema: &FieldSchema, point_count: u64) -> Result<proto::PayloadSchemaInfo> {
     let data_type = match schema.field_type {
-        FieldType::Keyword => proto::PayloadSchemaType::Keyword,
+        FieldType::Keyword | FieldType::PrefixKeyword => proto::PayloadSchemaType::Keyword,
         FieldType::Integer => proto::PayloadSchemaType::Integer,
         FieldType::Float => proto::PayloadSchemaType::Float,
         FieldType::Bool => proto::PayloadSchemaType::Bool,

@@ -16,6 +16,7 @@ use crate::{
     errors::{INFERENCE, build_unsupported_error, require_field},
     rankings::{
         build_discovery, build_mmr, build_rank_fusion, build_recommendation, build_score_fusion,
+        build_text_query,
     },
 };
 
@@ -48,7 +49,13 @@ pub fn decode_target(query: proto::Query) -> Result<QueryTarget> {
         }
         Variant::Context(context) => decode_discovery(None, context),
         Variant::RelevanceFeedback(_) => reject_kind("relevance_feedback"),
-        Variant::Text(_) => reject_kind("text"),
+        Variant::Text(query) => {
+            let params = (query.scoring).map_or_else(
+                Default::default,
+                |proto::text_query::Scoring::Bm25(params)| params,
+            );
+            Ok(build_text_query(query.query, params.k, params.b))
+        }
     }
 }
 

@@ -123,6 +123,7 @@ fn read_query_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<QueryTarge
             key => targets.extend(read_target(key, &mut object)?),
         }
     }
+    targets.extend(vector_fields.take_text_query());
     targets.extend(
         vector_fields
             .into_vector(TextRole::Query)?
@@ -138,7 +139,7 @@ fn read_query_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<QueryTarge
         (Some(target), None) => Ok(target),
         _ => Err(Error::custom(
             "expected exactly one of `nearest` (with an optional `mmr`), `recommend`, `discover`, \
-             `context`, `order_by`, `sample`, `fusion`, `rrf`, `dbsf` and `formula`",
+             `context`, `order_by`, `sample`, `fusion`, `rrf`, `dbsf`, `formula` and `text`",
         )),
     }
 }

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, fmt};
 
 use liveshard_bm25::{TextRole, embed_text};
-use liveshard_model::{JsonObject, NamedVectors, Vector, VectorInput, VectorName, check_member};
+use liveshard_model::{
+    JsonObject, NamedVectors, QueryTarget, Vector, VectorInput, VectorName, check_member,
+};
 use serde::{
     Deserialize, Deserializer,
     de::{
@@ -15,6 +17,7 @@ use serde_untagged::UntaggedEnumVisitor;
 
 use super::values::{Wire, deserialize_by_shape};
 use crate::errors::{INFERENCE, build_unsupported_error};
+use crate::rankings::build_text_query;
 
 const INITIAL_COMPONENT_CAPACITY: usize = 1024;
 
@@ -142,14 +145,29 @@ fn read_other_members<'de, A: SeqAccess<'de>>(
     Vector::from_multi(components, member_count).map_err(Error::custom)
 }
 
-/// A `text` that is an object is a query of a text index.
-struct DocumentText(String);
+/// A `text` that is an object is a query of a text index, and never a document.
+enum TextField {
+    String(String),
+    Query(TextQueryBody),
+}
 
-impl<'de> Deserialize<'de> for DocumentText {
+#[derive(Deserialize)]
+struct TextQueryBody {
+    query: String,
+    scoring: Option<TextScoringBody>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum TextScoringBody {
+    Bm25 { k: Option<f32>, b: Option<f32> },
+}
+
+impl<'de> Deserialize<'de> for TextField {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         UntaggedEnumVisitor::new()
-            .string(|text| Ok(Self(text.into())))
-            .map(|_| Err(Error::custom(build_unsupported_error("`text` queries"))))
+            .string(|text| Ok(Self::String(text.into())))
+            .map(|object| object.deserialize().map(Self::Query))
             .deserialize(deserializer)
     }
 }
@@ -159,7 +177,7 @@ impl<'de> Deserialize<'de> for DocumentText {
 pub struct VectorFields {
     indexes: Option<Vec<u32>>,
     values: Option<Vec<f32>>,
-    text: Option<String>,
+    text: Option<TextField>,
     model: Option<String>,
     options: Option<JsonObject>,
 }
@@ -176,11 +194,7 @@ impl VectorFields {
             "values" => self.values = object.next_value()?,
             "model" => self.model = object.next_value()?,
             "options" => self.options = object.next_value()?,
-            "text" => {
-                self.text = object
-                    .next_value::<Option<DocumentText>>()?
-                    .map(|text| text.0)
-            }
+            "text" => self.text = object.next_value()?,
             "image" | "object" => return Err(Error::custom(build_unsupported_error(INFERENCE))),
             _ => return Ok(false),
         }
@@ -188,22 +202,37 @@ impl VectorFields {
     }
 
     /// Returns `None` if no field was read.
+    /// Removes a `text` without a `model`, which is a query of a text index.
+    pub fn take_text_query(&mut self) -> Option<QueryTarget> {
+        Some(match self.text.take_if(|_| self.model.is_none())? {
+            TextField::String(query)
+            | TextField::Query(TextQueryBody {
+                query,
+                scoring: None,
+            }) => build_text_query(query, None, None),
+            TextField::Query(TextQueryBody {
+                query,
+                scoring: Some(TextScoringBody::Bm25 { k, b }),
+            }) => build_text_query(query, k, b),
+        })
+    }
+
     pub fn into_vector<E: Error>(self, role: TextRole) -> Result<Option<Vector>, E> {
         match (self.text, self.model) {
             (None, None) => {}
             (None, _) => return Err(E::missing_field("text")),
-            (_, None) => {
-                return Err(E::custom(format_args!(
-                    "missing field `model` ({})",
-                    build_unsupported_error("`text` queries")
-                )));
+            (_, None) => return Err(E::missing_field("model")),
+            (Some(TextField::Query(_)), _) => {
+                return Err(E::custom(
+                    "the `text` of a document must be a string, got an object",
+                ));
             }
             _ if self.indexes.is_some() || self.values.is_some() => {
                 return Err(E::custom(
                     "expected a document or a sparse vector, got fields of both",
                 ));
             }
-            (Some(text), Some(model)) => {
+            (Some(TextField::String(text)), Some(model)) => {
                 let options = self.options.unwrap_or_default();
                 return embed_text(&model, options, &text, role)
                     .map(Some)

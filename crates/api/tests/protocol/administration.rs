@@ -201,11 +201,12 @@ async fn payload_indexes_convert_identically_in_both_protocols() {
         lowercase: true,
         min_token_length: None,
         max_token_length: None,
+        analysis: None,
     };
     let prefix = TextParams {
         tokenizer: Tokenizer::Prefix,
         min_token_length: Some(2),
-        ..word
+        ..word.clone()
     };
     for (schema, grpc_type, field_type) in [
         (json!("uuid"), proto::FieldType::Uuid, FieldType::Uuid),

@@ -76,13 +76,12 @@ async fn rest_names_unsupported_features() {
         PUT C | {"sharding_method":"custom"} | shard keys
         PUT C | {"vectors":{"size":1,"distance":"Dot","datatype":"turbo8"}} | a `datatype`
         PATCH C | {"strict_mode_config":{"enabled":true}} | strict mode
-        PUT C/index | {"field_name":"a","field_schema":{"type":"text","stemmer":{}}} | `stemmer`
+        PUT C/index | {"field_name":"a","field_schema":{"type":"text","tokenizer":"code"}} | a `tokenizer`
         PUT C/index | {"field_name":"a","field_schema":{"type":"bool","nested":"b"}} | `nested`
         PUT C/points | {"points":[{"id":1,"vector":{"text":"a","model":"m"}}]} | server-side
         POST C/points/delete | {"filter":{},"shard_key":"a"} | shard keys
         PUT C/points/payload | {"points":[1],"payload":{},"key":"a"} | `key`
         POST C/points/query | {"with_prefetch_scores":true} | `with_prefetch_scores`
-        POST C/points/query | {"prefetch":{"query":{"text":"a"}}} | `text`
         POST C/points/query/batch | {"searches":[],"on_error":"fail_query"} | an `on_error`
         POST C/cluster | {"start_resharding":{}} | resharding
         POST C/cluster | {"finish_migrating_points":{}} | resharding

@@ -1,9 +1,12 @@
 //! The stored layouts of collection parameters.
 
+use std::sync::Arc;
+
 use super::define_format;
 use crate::{
     CollectionConfig, Datatype, Distance, FieldSchema, FieldType, PayloadSchema, SparseParams,
-    TextParams, Tokenizer, TuningParams, UpdateCollection, VectorParams, VectorSchema,
+    TextAnalysis, TextParams, Tokenizer, TuningParams, UpdateCollection, VectorParams,
+    VectorSchema,
 };
 
 define_format!(CollectionConfig {
@@ -51,7 +54,9 @@ define_format!(TextParams {
         min_token_length: Option<usize>,
         max_token_length: Option<usize>,
     }
-    tagged {}
+    tagged {
+        analysis: Option<Arc<TextAnalysis>>,
+    }
 });
 
 define_format!(UpdateCollection {

@@ -35,7 +35,7 @@ impl FieldIndexBuilder {
     }
 
     pub fn get_field_type(&self) -> FieldType {
-        self.index.field_type
+        self.index.get_field_type()
     }
 
     /// Each row may be added once. Ascending rows are the fastest.

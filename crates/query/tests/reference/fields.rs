@@ -42,7 +42,7 @@ pub async fn check_field_order(
                 is_descending,
                 start_value: start.map(OrderValue::Float),
             },
-            field_type,
+            field_type: field_type.clone(),
             filter: filter.clone(),
             limit,
             projection: Projection::default(),
@@ -93,7 +93,7 @@ pub async fn check_facets(
                     &views,
                     filter,
                     &path,
-                    field_type,
+                    field_type.clone(),
                     ValueRules::V2,
                     read_count,
                 );

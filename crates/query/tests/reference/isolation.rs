@@ -198,7 +198,7 @@ fn reads_of_a_large_array_need_no_tree() {
                     is_descending: false,
                     start_value: None,
                 },
-                field_type,
+                field_type: field_type.clone(),
                 filter: Filter::default(),
                 limit: 4,
                 projection: Projection::default(),
@@ -210,7 +210,8 @@ fn reads_of_a_large_array_need_no_tree() {
             assert_eq!(actual.collect_vec(), expected);
 
             let (filter, rules) = (&request.filter, ValueRules::V2);
-            let counts = count_facet_values(runtime, views, filter, &key, field_type, rules).await;
+            let counts =
+                count_facet_values(runtime, views, filter, &key, field_type.clone(), rules).await;
             let expected =
                 (-1..50).map(|value| (MatchValue::Integer(value), 1 + u64::from(value == 0)));
             assert_eq!(counts, Ok(expected.collect()));

@@ -39,6 +39,7 @@ const TEXT_PARAMS: TextParams = TextParams {
     lowercase: true,
     min_token_length: Some(3),
     max_token_length: Some(4),
+    analysis: None,
 };
 
 #[test]
@@ -129,5 +130,15 @@ fn schema_enums_have_their_golden_bytes() {
     assert_golden_variants([Cosine, Dot, Euclid, Manhattan]);
     assert_golden_variants([Word, Whitespace, Prefix]);
     let text = Text(TEXT_PARAMS);
-    assert_golden_variants([Keyword, Integer, Float, Bool, Datetime, Uuid, text, Geo]);
+    assert_golden_variants([
+        Keyword,
+        Integer,
+        Float,
+        Bool,
+        Datetime,
+        Uuid,
+        text,
+        Geo,
+        PrefixKeyword,
+    ]);
 }

@@ -63,6 +63,7 @@ fn create_config() -> CollectionConfig {
             lowercase: true,
             min_token_length: Some(2),
             max_token_length: Some(3),
+            analysis: None,
         })
     };
     let field_types = [Keyword, Integer, Float, Bool, Datetime, Uuid, Geo]

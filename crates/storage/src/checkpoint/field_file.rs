@@ -41,7 +41,7 @@ pub(super) fn decode_field_file(
     Ok((0..row_count).map(move |_| {
         let result = match version {
             1 => <(Row, FieldValuesV1)>::deserialize(&mut deserializer)
-                .map(|(row, values)| (row, FieldValues::from_v1(values, field_type))),
+                .map(|(row, values)| (row, FieldValues::from_v1(values, field_type.clone()))),
             _ => Deserialize::deserialize(&mut deserializer),
         };
         result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))

@@ -115,7 +115,7 @@ pub(super) async fn load_checkpoint(
         )
     }));
     let field_tables = try_join_all(manifest.indexed_fields.iter().map(|(path, field_type)| {
-        load_field_table(&context, &checkpoint, path, *field_type, policy)
+        load_field_table(&context, &checkpoint, path, field_type.clone(), policy)
     }));
     let record_files = try_join_all(
         manifest

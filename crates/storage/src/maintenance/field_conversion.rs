@@ -121,7 +121,7 @@ fn extract_fields(
             let (field_type, mut reservation) =
                 (index.get_field_type(), budget.create_reservation());
             let text = find_field_text(path, payload);
-            let values = encode_value_text(path, field_type, text, |term_count| {
+            let values = encode_value_text(path, field_type.clone(), text, |term_count| {
                 reservation.try_cover_terms(term_count)
             });
             conversions.push(Conversion {

@@ -115,6 +115,7 @@ fn create_prefix_index(replica: &TestReplica) {
         lowercase: true,
         min_token_length: None,
         max_token_length: None,
+        analysis: None,
     };
     let targets = create_targets(None, &[("text", FieldType::Text(params))]);
     replica.store.set_index_targets(targets);

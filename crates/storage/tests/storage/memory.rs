@@ -280,17 +280,23 @@ fn large_write_leaves_text_postings_to_a_background_job() {
             lowercase: true,
             min_token_length: None,
             max_token_length: None,
+            analysis: None,
         };
-        store.set_index_targets(create_targets(None, &[("text", FieldType::Text(params))]));
+        store.set_index_targets(create_targets(
+            None,
+            &[("text", FieldType::Text(params.clone()))],
+        ));
         sleep(Duration::from_secs(5)).await;
+        let index_params = params.clone();
         let count_matches = |text: &str| {
-            let (text, params, mode) = (text.into(), Some(params), TextMode::AllTokens);
+            let (text, params, mode) = (text.into(), Some(params.clone()), TextMode::AllTokens);
             let (key, predicate) = (
                 "text".parse().unwrap(),
                 Predicate::MatchText { text, params, mode },
             );
             let filter = Condition::Field { key, predicate }.into();
-            let filter = CompiledFilter::new(&filter, &|_| params.map(FieldType::Text));
+            let filter =
+                CompiledFilter::new(&filter, &|_| Some(FieldType::Text(index_params.clone())));
             filter
                 .bind_to_shard(&*store.load_view())
                 .find_matches()

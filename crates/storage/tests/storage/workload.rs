@@ -31,7 +31,8 @@ pub fn create_schema() -> VectorSchema {
 }
 
 pub fn create_targets(codebook_index: Option<usize>, fields: &[(&str, FieldType)]) -> IndexTargets {
-    let create_field = |&(path, field_type): &(&str, FieldType)| {
+    let create_field = |(path, field_type): &(&str, FieldType)| {
+        let field_type = field_type.clone();
         (
             path.parse().unwrap(),
             FieldSchema {

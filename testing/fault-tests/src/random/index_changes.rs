@@ -34,6 +34,7 @@ fn list_index_cases() -> [(FieldType, String, Predicate); 2] {
         lowercase: true,
         min_token_length: None,
         max_token_length: None,
+        analysis: None,
     });
     let text_predicate = Predicate::from_text("cat".into(), TextMode::AllTokens);
     [
@@ -69,7 +70,7 @@ impl Run {
 
         for (field_type, expected_count) in [(Some(field_type), POINT_COUNT), (None, 0)] {
             let mut previous_result = Ok(());
-            while let Err(error) = self.set_index(&field, field_type).await {
+            while let Err(error) = self.set_index(&field, field_type.clone()).await {
                 if !self.is_active() {
                     return Err(error);
                 }

@@ -64,7 +64,7 @@ fn shard_restore_does_not_change_the_matches_of_other_shards() {
     for field_type in [FieldType::Uuid, FieldType::Datetime] {
         run_simulation(3, async move |simulation| {
             let (fixture, host, _) = create_indexed_snapshot(&simulation).await;
-            set_index(&host, SOURCE, field_type).await;
+            set_index(&host, SOURCE, field_type.clone()).await;
             let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
             let target = fixture.cluster.get_collection(TARGET);
             let key =

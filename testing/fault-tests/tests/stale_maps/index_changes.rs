@@ -16,6 +16,7 @@ const PREFIX_TYPE: FieldType = FieldType::Text(TextParams {
     lowercase: true,
     min_token_length: None,
     max_token_length: None,
+    analysis: None,
 });
 
 /// Returns a host for the index changes, and another one.

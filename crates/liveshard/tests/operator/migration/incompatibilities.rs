@@ -39,7 +39,7 @@ async fn dry_run_lists_every_incompatibility() {
         },
         "strict_mode_config": {"enabled": true},
     });
-    let text_params = json!({"type": "text", "tokenizer": "multilingual", "stopwords": "english"});
+    let text_params = json!({"type": "text", "tokenizer": "code"});
     source.info["payload_schema"] = json!({
         "title": {"data_type": "text", "params": text_params},
         "price": {"data_type": "integer"},
@@ -61,7 +61,7 @@ async fn dry_run_lists_every_incompatibility() {
         ("parameter", "strict mode"),
         ("parameter", "shard_number must be 4096 or smaller"),
         ("payload index \"title\"", "`tokenizer`"),
-        ("payload index \"title\"", "`stopwords`"),
+        ("payload index \"title\"", "`tokenizer`"),
     ];
     assert_incompatibilities(&harness, &command, &expected).await;
     expected.extend([("point 2", "Euclidean norm"), ("point 3", "nesting depth")]);
