@@ -119,6 +119,42 @@ fn replacing_every_rack_keeps_the_cover_small() {
 }
 
 #[test]
+fn draining_a_rack_node_by_node_splits_no_replica_set() {
+    let count_replica_sets = |fixture: &Fixture| {
+        let sets = (fixture.map.iter_shards())
+            .map(|shard| shard.list_node_ids().into_iter().sorted().collect_vec());
+        sets.unique().count()
+    };
+    for (node_count, shard_count) in [(6, 12), (15, 20), (12, 64)] {
+        for awaits_each_drain in [false, true] {
+            let mut fixture = Fixture::new(node_count, 3).with_collection(shard_count, 3);
+            let expected_count = count_replica_sets(&fixture);
+            fixture.observations.time_since_last_join = Duration::ZERO;
+            for index in (0..node_count).step_by(3) {
+                fixture.join_node(create_location(node_count + index, 0));
+            }
+            for index in (0..node_count).step_by(3) {
+                let command = OperationCommand::SetDraining {
+                    node_ids: [NodeId(index as u64 + 1)].into(),
+                    is_draining: true,
+                };
+                run_operation(&mut fixture, command);
+                fixture.run_controller();
+                if awaits_each_drain {
+                    fixture.run_until_idle();
+                }
+            }
+            fixture.run_until_idle();
+            assert_eq!(
+                (count_replica_sets(&fixture), fixture.count_replicas().len()),
+                (expected_count, node_count),
+                "{node_count} nodes, awaits_each_drain {awaits_each_drain}"
+            );
+        }
+    }
+}
+
+#[test]
 fn replacing_a_lost_rack_restores_the_replica_counts_and_the_cover() {
     // The new nodes have the addresses of the lost ones, or other addresses.
     for host_offset in [0, 120] {

@@ -150,7 +150,13 @@ impl Scheduler<'_> {
             .map(|&id| (id, Counts::default()))
             .collect();
         let new_count = NonZeroUsize::new(new_nodes.len())?;
+        let draining_racks: BTreeSet<_> = (planner.map.nodes.values())
+            .filter(|node| node.state == NodeState::Draining)
+            .map(|node| planner.find_rack(node.id))
+            .collect();
         let (mut drained_count, mut lost_count) = (0, 0);
+        // The replica counts of the other nodes in those racks.
+        let mut neighbor_counts = BTreeMap::new();
         for other in shards {
             let node_ids = match self.running_requests.get(&other.key) {
                 Some(request) => list_new_node_ids(other, request),
@@ -168,11 +174,17 @@ impl Scheduler<'_> {
                     lost_count += 1;
                 } else if planner.has_state(*node_id, NodeState::Draining) {
                     drained_count += 1;
+                } else if draining_racks.contains(&planner.find_rack(*node_id)) {
+                    *neighbor_counts.entry(*node_id).or_insert(0) += 1;
                 }
             }
         }
         let max_replica_count = if lost_count == 0 {
-            drained_count / new_count
+            // The nodes of a rack may be drained one by one. Spreading the replicas of each over all
+            // new nodes would multiply the replica sets, which a search scans separately.
+            let rack_share = (drained_count + neighbor_counts.values().sum::<usize>()) / new_count;
+            let max_neighbor_count = neighbor_counts.into_values().max().unwrap_or(0);
+            (drained_count / new_count).max(rack_share.min(max_neighbor_count))
         } else {
             // A few new nodes must not take all the replicas of many lost ones.
             let mean_count = holder_ids
