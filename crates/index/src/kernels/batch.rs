@@ -47,6 +47,14 @@ impl<'a> RecordBatch<'a> {
         self.addresses.push(record.as_ptr());
     }
 
+    /// Appends the records `indexes` of `array`.
+    #[inline(always)]
+    pub fn push_listed(&mut self, array: &'a [u8], indexes: impl Iterator<Item = u32>) {
+        let record_bytes = self.record_bytes;
+        let get_address = |index| array[index as usize * record_bytes..][..record_bytes].as_ptr();
+        self.addresses.extend(indexes.map(get_address));
+    }
+
     /// Appends consecutive records of `array`.
     #[inline(always)]
     pub fn push_records(&mut self, array: &'a [u8], indexes: Range<usize>) {

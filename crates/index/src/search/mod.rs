@@ -245,7 +245,7 @@ pub fn search_postings(
         effort.confidence *= CONFIDENCE_FACTOR;
     }
     effort = effort.adapt_to_query(&plan, &query);
-    let sources = sources::Sources::new(shards, get_point_id);
+    let sources = sources::Sources::new(shards, codebook.get_list_count(), get_point_id);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
         return match filter {
             None => Ok(Vec::from_iter(

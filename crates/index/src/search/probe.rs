@@ -393,6 +393,7 @@ impl<'a, 'b> Prober<'a, 'b> {
                 &self.ranking.get_prefix(self.ranked_count + missing_count)[self.ranked_count..];
             assert!(!lists.is_empty(), "{probe_count} probes exceed the lists");
             self.ranked_count += lists.len();
+            probe_table.prefetch_lists(lists);
             self.centroid_range.add_lists(lists);
             for &list in lists {
                 added_lists.extend(probe_table.add_probe(list).then_some(list.list));

@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use liveshard_rows::prefetch_address;
+
 use crate::centroids::ListId;
 
 /// The index of a list without a probe.
@@ -32,6 +34,11 @@ impl ProbeIndexes {
     #[inline(always)]
     pub fn get_index(&self, list: ListId) -> u32 {
         self.indexes[list as usize]
+    }
+
+    #[inline(always)]
+    pub fn prefetch_index(&self, list: ListId) {
+        prefetch_address(&self.indexes[list as usize]);
     }
 
     /// Returns false if `list` already has an index.

@@ -1,6 +1,6 @@
 //! The centroid scores of the lists whose entries a search scans.
 
-use liveshard_rows::run_vectorized;
+use liveshard_rows::{prefetch_address, run_vectorized};
 
 use super::probe_indexes::{NO_PROBE, ProbeIndexes};
 use crate::Codebook;
@@ -150,6 +150,16 @@ impl<'a> ProbeTable<'a> {
             PARALLEL_VARIANCE_FACTOR * self.query.values.len() as f32 * self.rounding_variance
         } else {
             self.rounding_variance
+        }
+    }
+
+    /// Prefetches what `add_probe` reads for each of `lists`.
+    pub fn prefetch_lists(&self, lists: &[ScoredList]) {
+        for scored in lists {
+            self.probe_indexes.prefetch_index(scored.list);
+            if self.query.is_dot {
+                prefetch_address(&self.codebook.table.lists.lengths[scored.list as usize]);
+            }
         }
     }
 

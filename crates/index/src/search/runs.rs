@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use liveshard_payload_index::{BoundFilter, EntryWord, retain_matching_entries};
 use liveshard_rows::{
-    CACHE_LINE_BYTES, Row, RowSet, prefetch_address, prefetch_slice, run_vectorized,
+    CACHE_LINE_BYTES, Row, RowSet, extend_in_blocks, prefetch_address, prefetch_slice,
+    retain_branchless, run_vectorized,
 };
 
 use super::AllowedRows;
@@ -26,9 +27,6 @@ const MIN_BATCH_LEN: usize = 256;
 const SEGMENT_PREFETCH_DISTANCE: usize = 4;
 /// How many cache lines of entry rows are prefetched ahead.
 const ROW_PREFETCH_LINE_COUNT: usize = 128;
-
-/// A set of this many rows stays in the CPU cache, and its runs are too short to gain from columns.
-const MAX_CACHED_ROW_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Copy)]
 struct Run<'a> {
@@ -54,6 +52,8 @@ pub struct RunReader {
     words: Vec<EntryWord>,
     /// The probe index of each of `words`.
     word_probes: Vec<u32>,
+    /// The entry index and the probe index of each entry of some short runs.
+    entries: Vec<(u32, u32)>,
 }
 
 impl RunReader {
@@ -63,6 +63,7 @@ impl RunReader {
             segment_runs: Vec::new(),
             words: Vec::new(),
             word_probes: Vec::new(),
+            entries: Vec::new(),
         }
     }
 
@@ -179,7 +180,7 @@ impl RunReader {
                     scanner.queue_run(blocks[run.block_index as usize], entry_indexes);
                 }
             }
-            AllowedRows::Live(rows) if rows.len() > MAX_CACHED_ROW_COUNT => {
+            AllowedRows::Live(rows) if !shard.has_short_runs => {
                 self.queue_by_columns(scanner, shard, runs, rows, None)
             }
             AllowedRows::Filtered(rows) => {
@@ -250,6 +251,25 @@ impl RunReader {
         }
     }
 
+    /// Sets `entries` to the allowed ones of `runs`. No branch depends on the length of a run.
+    #[inline(always)]
+    fn select_short_runs(&mut self, rows: &[Row], runs: &[Run], is_allowed: impl Fn(Row) -> bool) {
+        self.entries.clear();
+        for run in runs {
+            let [start, end] = *run.bounds;
+            prefetch_address(rows.as_ptr().wrapping_add(start as usize));
+            extend_in_blocks(&mut self.entries, (end - start) as usize, |offset| {
+                (start.wrapping_add(offset as u32), run.probe_index)
+            });
+        }
+        retain_branchless(&mut self.entries, |(entry_index, _)| {
+            is_allowed(rows[entry_index as usize])
+        });
+        for &(_, probe_index) in &self.entries {
+            self.entry_counts[probe_index as usize] += 1;
+        }
+    }
+
     /// The tests fill bit masks, so that few branches depend on the rows.
     #[inline(always)]
     fn queue_by_rows(
@@ -261,6 +281,15 @@ impl RunReader {
     ) {
         let blocks = &scanner.sources.blocks[shard.block_indexes.clone()];
         let block_entries = &scanner.sources.block_entries[shard.block_indexes.clone()];
+        if shard.has_short_runs {
+            for runs in runs.chunk_by(|left, right| left.block_index == right.block_index) {
+                let block_index = runs[0].block_index as usize;
+                self.select_short_runs(blocks[block_index].rows, runs, &is_allowed);
+                let entry_indexes = self.entries.iter().map(|&(entry_index, _)| entry_index);
+                scanner.queue_entries(block_entries[block_index], entry_indexes);
+            }
+            return;
+        }
         let get_rows = |run: &Run| &blocks[run.block_index as usize].rows[run.get_entry_indexes()];
         let count_lines = |rows: &[Row]| 1 + size_of_val(rows) / CACHE_LINE_BYTES;
         let push_bit = |mask: u64, &row: &Row| 2 * mask + u64::from(is_allowed(row));

@@ -115,6 +115,12 @@ impl<'a> Scanner<'a> {
         (self.prepare_queue(block.source_index)).push_records(block.entries, entry_indexes);
     }
 
+    /// Queues arbitrary entries of `block`.
+    #[inline(always)]
+    pub fn queue_entries(&mut self, block: BlockEntries<'a>, indexes: impl Iterator<Item = u32>) {
+        (self.prepare_queue(block.source_index)).push_listed(block.entries, indexes);
+    }
+
     /// Queues entry `first_index + i` of `block` for each bit `i` of `mask`.
     #[inline(always)]
     pub fn queue_selected(&mut self, block: BlockEntries<'a>, first_index: usize, mask: u64) {
@@ -261,10 +267,8 @@ impl<'a> Scanner<'a> {
                         for ordinal in &mut *ordinals {
                             *ordinal = sections.primary_entries[*ordinal as usize];
                         }
-                        let queue = self.prepare_queue(source_index);
-                        for &entry_index in &*ordinals {
-                            queue.push_record(sections.entries, entry_index as usize);
-                        }
+                        let block = self.sources.block_entries[source.first_block_index];
+                        self.queue_entries(block, ordinals.iter().copied());
                     });
                 }
                 SourcePostings::Partitioned(postings) => {

@@ -12,6 +12,8 @@ use crate::segment::{RowWord, Sections, search_ordinal};
 
 /// `visit_allowed_ordinals` passes the rows of this many words at a time.
 const BATCH_WORD_COUNT: usize = 1024;
+/// A bound on the mean number of entries of a list in one shard.
+const MAX_SHORT_RUN_LEN: usize = 8;
 
 #[derive(Clone, Copy)]
 pub enum SourcePostings<'a> {
@@ -30,6 +32,8 @@ pub struct Source<'a> {
 pub struct ShardSources<'a> {
     pub allowed_rows: AllowedRows<'a>,
     pub has_deleted_rows: bool,
+    /// Whether a list has so few entries that testing each is cheaper than a mask per run.
+    pub has_short_runs: bool,
     pub source_indexes: Range<usize>,
     pub block_indexes: Range<usize>,
 }
@@ -59,7 +63,11 @@ pub struct Sources<'a> {
 }
 
 impl<'a> Sources<'a> {
-    pub fn new(shards: &'a [ShardPostings<'a>], get_point_id: PointIdLookup<'a>) -> Self {
+    pub fn new(
+        shards: &'a [ShardPostings<'a>],
+        list_count: usize,
+        get_point_id: PointIdLookup<'a>,
+    ) -> Self {
         let capacity = shards.iter().map(|shard| shard.postings.len() + 3).sum();
         let mut sources = Self {
             shards,
@@ -72,11 +80,13 @@ impl<'a> Sources<'a> {
             match_count: 0,
             materialization_cost_ns: 0.0,
         };
-        shards.iter().for_each(|shard| sources.add_shard(shard));
+        shards
+            .iter()
+            .for_each(|shard| sources.add_shard(shard, list_count));
         sources
     }
 
-    fn add_shard(&mut self, shard: &'a ShardPostings<'a>) {
+    fn add_shard(&mut self, shard: &'a ShardPostings<'a>, list_count: usize) {
         let (first_source_index, first_block_index) = (self.segments.len(), self.blocks.len());
         let mut row_count = 0;
         for postings in &shard.postings {
@@ -105,6 +115,7 @@ impl<'a> Sources<'a> {
         self.shard_sources.push(ShardSources {
             allowed_rows: shard.allowed_rows,
             has_deleted_rows: allowed_count < row_count,
+            has_short_runs: 2 * row_count < MAX_SHORT_RUN_LEN * list_count,
             source_indexes: first_source_index..self.segments.len(),
             block_indexes: first_block_index..self.blocks.len(),
         });
@@ -154,6 +165,7 @@ impl<'a> Sources<'a> {
         let (run_ns, entry_ns) = match self.shards.first().map(|shard| shard.allowed_rows) {
             Some(AllowedRows::Live(_)) => (10.0, 0.8),
             Some(AllowedRows::Filtered(_)) => (25.0, 0.3),
+            _ if entries_per_list < (MAX_SHORT_RUN_LEN * self.shards.len()) as f32 => (6.0, 2.0),
             _ => (25.0, 0.8),
         };
         let shard_count = self.shards.len() as f32;

@@ -205,11 +205,19 @@ async fn main() -> Result<()> {
 
     let mut log = StepLog::new(ids.len())?;
     let shard_ids = split_range(ids, shard_point_count);
-    let opening = shard_ids.map(|ids| Shard::open(&context, &collection, &codebook, ids));
+    let opening = shard_ids.map(|ids| {
+        Shard::open(
+            &context,
+            &collection,
+            &codebook,
+            &options.data_directory,
+            ids,
+        )
+    });
     let mut shards = try_join_all(opening).await?;
     log.print_step("open")?;
     for shard in &mut shards {
-        if shard.upload_points(&options.data_directory).await? {
+        if shard.upload_points().await? {
             log.print_step("upload")?;
         }
     }
@@ -219,10 +227,18 @@ async fn main() -> Result<()> {
     for batch in split_range(0..write_count as usize, 256) {
         for shard in &mut shards {
             shard.change_points(batch.len()).await?;
+            if shard.store.is_checkpoint_due() {
+                shard.save_checkpoint().await?;
+            }
         }
     }
     wait_until_settled(&mut shards).await?;
     log.print_step("aging")?;
+    let (manifest_bytes, file_bytes) = shards[0].measure_checkpoint();
+    let segment_count = shards[0].store.load_view().get_statistics().segment_count;
+    eprintln!(
+        "first shard: {segment_count} segments, {file_bytes} bytes of files, a manifest of {manifest_bytes}"
+    );
 
     println!("filter,effort,recall_at_1,candidates,mean_us,p50_us,p99_us");
     for name in &options.filters {

@@ -33,6 +33,8 @@ pub struct Shard {
     ids: Range<usize>,
     collection: Arc<Collection>,
     codebook: Arc<StoredCodebook>,
+    /// The files without zero blocks.
+    visited_paths: BTreeSet<PathBuf>,
     log_index: u64,
     random: ChaCha8Rng,
 }
@@ -42,6 +44,7 @@ impl Shard {
         context: &Arc<StorageContext>,
         collection: &Arc<Collection>,
         codebook: &Arc<StoredCodebook>,
+        data_directory: &Path,
         ids: Range<usize>,
     ) -> Result<Self> {
         let directory = PathBuf::from(format!("replicas/{}", ids.start));
@@ -64,7 +67,8 @@ impl Shard {
         Ok(Self {
             log_index: store.load_view().get_log_index(),
             store,
-            directory,
+            directory: data_directory.join(directory),
+            visited_paths: BTreeSet::new(),
             random: create_random(4, ids.start),
             ids,
             collection: collection.clone(),
@@ -73,10 +77,8 @@ impl Shard {
     }
 
     /// Writes the missing points, and returns whether there were any.
-    pub async fn upload_points(&mut self, data_directory: &Path) -> Result<bool> {
+    pub async fn upload_points(&mut self) -> Result<bool> {
         let first_id = self.ids.start + self.store.load_view().get_live_rows().len();
-        let (directory, mut visited_paths) =
-            (data_directory.join(&self.directory), BTreeSet::new());
         for ids in split_range(first_id..self.ids.end, 128 * UPLOAD_BATCH_LEN) {
             let points: Vec<_> = (ids.into_par_iter())
                 .map(|id| self.generate_point(id, &mut create_random(5, id)))
@@ -84,16 +86,28 @@ impl Shard {
             for batch in points.chunks(UPLOAD_BATCH_LEN) {
                 self.apply_write(ShardWrite::Upsert(batch.to_vec())).await?;
             }
-            release_zero_blocks(&directory, &mut visited_paths)?;
+            release_zero_blocks(&self.directory, &mut self.visited_paths)?;
         }
         if first_id < self.ids.end {
-            (self
-                .store
-                .start_checkpoint(self.log_index, Default::default()))
-            .await?;
+            self.save_checkpoint().await?;
         }
-        release_zero_blocks(&directory, &mut visited_paths)?;
         Ok(first_id < self.ids.end)
+    }
+
+    pub async fn save_checkpoint(&mut self) -> Result<()> {
+        (self
+            .store
+            .start_checkpoint(self.log_index, Default::default()))
+        .await?;
+        release_zero_blocks(&self.directory, &mut self.visited_paths)
+    }
+
+    /// Returns the sizes of the manifest and of all files of the last checkpoint.
+    pub fn measure_checkpoint(&self) -> (usize, u64) {
+        let checkpoint = self.store.get_checkpoint();
+        let manifest = checkpoint.get_manifest();
+        let sizes = manifest.get_files().iter().map(|file| file.size_bytes);
+        (manifest.to_bytes().len(), sizes.sum())
     }
 
     /// Changes `point_count` points, without changing any exact result.
