@@ -8,7 +8,7 @@ mod row_part;
 use std::ops::Range;
 
 use liveshard_payload_index::{ColumnEncoder, EntryBlock};
-use liveshard_rows::{Row, prefetch_address};
+use liveshard_rows::{Row, prefetch_address, prefetch_slice};
 
 use crate::{
     Codebook, PostingSegment,
@@ -19,12 +19,14 @@ use crate::{
 };
 pub use entry_part::EntryPart;
 use row_part::RowPart;
-pub use row_part::RowRecord;
+use row_part::RowRecord;
 
 /// Each range costs every search a few loads.
 const MAX_LIST_RANGE_COUNT: usize = 32;
 /// The number of rows whose cache misses overlap.
 pub const ROW_BATCH_LEN: usize = 256;
+/// A binary search reads most cache lines of the rows of a run this short.
+const MAX_PREFETCHED_RUN_LEN: u32 = 64;
 
 /// A stack of *levels*, the oldest first. Each has distinct rows, and one part per range.
 ///
@@ -243,6 +245,11 @@ impl PartitionedPostings {
                 (part.get_rows(), start, end - start, record.row)
             },
         ));
+        for &(rows, start, len, _) in &searches {
+            if len <= MAX_PREFETCHED_RUN_LEN {
+                prefetch_slice(&rows[start as usize..][..len as usize]);
+            }
+        }
         while searches.iter().any(|&(_, _, len, _)| len > 1) {
             for (rows, start, len, row) in &mut searches {
                 let half = *len / 2;

@@ -160,7 +160,7 @@ impl<'a> Sections<'a> {
     pub fn iterate_runs(
         &self,
         lists: Range<ListId>,
-    ) -> impl Iterator<Item = (ListId, &'a [Row], &'a [u8])> {
+    ) -> impl Iterator<Item = (ListId, &'a [Row], &'a [u8])> + Clone {
         let [first, end] = [lists.start, lists.end].map(|list| self.run_lists.search_list(list).1);
         let runs = self.run_lists.slice_runs(first..end).iterate_lists();
         runs.zip(first..).map(|(list, run_index)| {

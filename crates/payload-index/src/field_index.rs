@@ -26,7 +26,7 @@ pub struct FieldIndex {
     field_type: FieldType,
     /// Shared by all states of this index, and by no other index.
     pub(crate) identity: Arc<()>,
-    column: SharedArray<Key, 256>,
+    column: SharedArray<Key, 254>,
     /// The sorted keys of the rows marked `MULTIPLE_KEYS`, which include those whose only key
     /// equals a marker.
     key_lists: SharedArray<Option<Arc<[Key]>>, 64>,

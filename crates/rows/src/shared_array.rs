@@ -88,7 +88,9 @@ impl<T> Root<T> {
 
 /// An unbounded array whose elements start as `T::default()`. Clones share unchanged leaves.
 ///
-/// The first change after a clone copies a leaf, so choose `LEAF_LEN` for 1 to 4 KiB per leaf.
+/// The first change after a clone copies a leaf, so choose `LEAF_LEN` for 1 to 4 KiB per leaf. With
+/// its 16 bytes of reference counts, a leaf should not exceed a power of two: the allocator would
+/// round it up by a quarter.
 #[derive(Clone, Debug, Default)]
 pub struct SharedArray<T, const LEAF_LEN: usize> {
     root: Root<[T; LEAF_LEN]>,

@@ -12,15 +12,15 @@ const MAX_LEAF_LEN: usize = if cfg!(test) { 4 } else { 128 };
 /// The id of each row, at 8 bytes for an integer and 16 for a UUID.
 #[derive(Clone, Default)]
 struct IdColumn {
-    low_words: SharedArray<u64, 128>,
+    low_words: SharedArray<u64, 126>,
     /// Meaningful only for `uuid_rows`.
-    high_words: SharedArray<u64, 128>,
+    high_words: SharedArray<u64, 126>,
     uuid_rows: RowSet,
 }
 
 impl IdColumn {
     fn get_id(&self, row: Row) -> PointId {
-        let get_word = |words: &SharedArray<u64, 128>| *words.get(row).expect("row has an id");
+        let get_word = |words: &SharedArray<u64, 126>| *words.get(row).expect("row has an id");
         let low_word = get_word(&self.low_words);
         match self.uuid_rows.contains(row) {
             true => PointId::Uuid(Uuid::from_u64_pair(get_word(&self.high_words), low_word)),
@@ -87,7 +87,7 @@ fn compute_id_prefix(id: PointId) -> u64 {
 pub(crate) struct PointTable {
     pub live_rows: RowSet,
     ids: IdColumn,
-    versions: SharedArray<u64, 128>,
+    versions: SharedArray<u64, 126>,
     /// The live rows in id order. No leaf is empty. A key is at most every id of its leaf and
     /// exceeds every id of earlier leaves.
     leaves: OrdMap<PointId, Arc<[LeafEntry]>>,

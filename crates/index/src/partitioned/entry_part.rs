@@ -29,10 +29,10 @@ impl EntryPart {
     pub fn from_runs<'a>(
         lists: Range<ListId>,
         entry_bytes: usize,
-        runs: impl Iterator<Item = Run<'a>>,
+        runs: impl Iterator<Item = Run<'a>> + Clone,
         is_retained: impl Fn(Row) -> bool,
     ) -> Self {
-        let mut inputs = Vec::new();
+        let mut inputs = Vec::with_capacity(runs.clone().map(|(_, rows, _)| rows.len()).sum());
         let mut run_starts = vec![0_u32; lists.len() + 1];
         for (list, rows, entries) in runs {
             let (offset, previous_count) = (list - lists.start, inputs.len());
@@ -94,7 +94,7 @@ impl EntryPart {
         &self.entries[entry_index * self.entry_bytes..][..self.entry_bytes]
     }
 
-    pub fn iterate_runs(&self) -> impl Iterator<Item = Run<'_>> {
+    pub fn iterate_runs(&self) -> impl Iterator<Item = Run<'_>> + Clone {
         let starts: &[u32] = cast_slice(&self.run_starts);
         (self.first_list..)
             .zip(starts.windows(2))

@@ -8,15 +8,13 @@ use liveshard_rows::{retain_branchless, run_vectorized};
 use super::LazyFilter;
 use super::pool::{Estimate, Pool, combine_deviations};
 use super::probe_table::{Probe, ProbeTable};
-use super::sources::{
-    BlockEntries, SourcePostings, Sources, visit_allowed_ordinals, visit_allowed_rows,
-};
+use super::sources::{BlockEntries, RowVisitor, SourcePostings, Sources};
+use crate::Codebook;
 use crate::codes::{EntryTrailer, read_trailer};
 use crate::kernels::{RecordBatch, sum_selected};
-use crate::partitioned::{ROW_BATCH_LEN, RowRecord};
+use crate::partitioned::ROW_BATCH_LEN;
 use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
-use crate::{Codebook, PartitionedPostings};
 
 /// The queue is scanned at this length, and at the end of each round. Up to this length, the result
 /// does not depend on the order of the entries, which differs between replicas.
@@ -258,47 +256,37 @@ impl<'a> Scanner<'a> {
     pub fn scan_allowed_rows(&mut self) {
         self.probe_table
             .enable_estimates(self.sources.match_count, self.pool.effort.confidence);
+        let mut visitor = RowVisitor::default();
         for (source, source_index) in self.sources.segments.iter().zip(0..) {
             let allowed_rows = self.sources.materialize_rows(source);
             match source.postings {
                 SourcePostings::Segment(sections) => {
-                    visit_allowed_ordinals(sections.row_words, allowed_rows, |ordinals| {
+                    visitor.visit_rows(sections.row_words, allowed_rows, |rows| {
                         // In a loop this short, many cache misses overlap.
-                        for ordinal in &mut *ordinals {
-                            *ordinal = sections.primary_entries[*ordinal as usize];
+                        for (_, index) in &mut *rows {
+                            *index = sections.primary_entries[*index as usize];
                         }
                         let block = self.sources.block_entries[source.first_block_index];
-                        self.queue_entries(block, ordinals.iter().copied());
+                        self.queue_entries(block, rows.iter().map(|&(_, index)| index));
                     });
                 }
                 SourcePostings::Partitioned(postings) => {
-                    let mut records = Vec::with_capacity(ROW_BATCH_LEN);
                     for (level, part) in postings.iterate_row_parts() {
-                        visit_allowed_rows(part.get_row_words(), allowed_rows, |row, ordinal| {
-                            records.push((level, part.get_record(row, ordinal)));
-                            if records.len() == ROW_BATCH_LEN {
-                                self.queue_records(source_index, postings, &mut records);
+                        visitor.visit_rows(part.get_row_words(), allowed_rows, |rows| {
+                            for rows in rows.chunks(ROW_BATCH_LEN) {
+                                let records = Vec::from_iter(rows.iter().map(|&(row, ordinal)| {
+                                    (level, part.get_record(row, ordinal as usize))
+                                }));
+                                let queue = self.prepare_queue(source_index);
+                                for entry in postings.locate_entries(&records, 0) {
+                                    queue.push_record(entry, 0);
+                                }
                             }
                         });
                     }
-                    self.queue_records(source_index, postings, &mut records);
                 }
             }
         }
         self.scan_queued_entries();
-    }
-
-    /// Queues the primary entries of `records`, and clears it.
-    fn queue_records(
-        &mut self,
-        source_index: u32,
-        postings: &'a PartitionedPostings,
-        records: &mut Vec<(usize, RowRecord)>,
-    ) {
-        let queue = self.prepare_queue(source_index);
-        for entry in postings.locate_entries(records, 0) {
-            queue.push_record(entry, 0);
-        }
-        records.clear();
     }
 }

@@ -10,7 +10,7 @@ use super::{AllowedRows, Candidate, PointIdLookup, Postings, ShardPostings};
 use crate::PartitionedPostings;
 use crate::segment::{RowWord, Sections, search_ordinal};
 
-/// `visit_allowed_ordinals` passes the rows of this many words at a time.
+/// `RowVisitor` passes the rows of this many words at a time.
 const BATCH_WORD_COUNT: usize = 1024;
 /// A bound on the mean number of entries of a list in one shard.
 const MAX_SHORT_RUN_LEN: usize = 8;
@@ -165,7 +165,6 @@ impl<'a> Sources<'a> {
         let (run_ns, entry_ns) = match self.shards.first().map(|shard| shard.allowed_rows) {
             Some(AllowedRows::Live(_)) => (10.0, 0.8),
             Some(AllowedRows::Filtered(_)) => (25.0, 0.3),
-            _ if entries_per_list < (MAX_SHORT_RUN_LEN * self.shards.len()) as f32 => (6.0, 2.0),
             _ => (25.0, 0.8),
         };
         let shard_count = self.shards.len() as f32;
@@ -178,12 +177,12 @@ impl<'a> Sources<'a> {
     }
 
     pub fn list_allowed_rows(&self) -> Vec<Candidate> {
-        let mut candidates = Vec::new();
+        let (mut candidates, mut visitor) = (Vec::new(), RowVisitor::default());
         for source in &self.segments {
             let (allowed_rows, shard_index) = (self.materialize_rows(source), source.shard_index);
             let mut add_rows = |row_words| {
-                visit_allowed_rows(row_words, allowed_rows, |row, _| {
-                    candidates.push(Candidate { shard_index, row })
+                visitor.visit_rows(row_words, allowed_rows, |rows| {
+                    candidates.extend(rows.iter().map(|&(row, _)| Candidate { shard_index, row }))
                 })
             };
             match source.postings {
@@ -197,62 +196,59 @@ impl<'a> Sources<'a> {
     }
 }
 
-/// Calls `visit_row` with each row of `row_words` that is in the materialized `allowed_rows`, and
-/// with its ordinal.
-pub fn visit_allowed_rows(
-    row_words: &[RowWord],
-    allowed_rows: AllowedRows,
-    mut visit_row: impl FnMut(Row, usize),
-) {
-    let visit_row = |(row, ordinal)| visit_row(row, ordinal);
-    match allowed_rows {
-        AllowedRows::Listed(rows) => find_listed_rows(row_words, rows).for_each(visit_row),
-        rows => (row_words.iter())
-            .flat_map(|word| word.iterate_rows(rows.get_word(word.word_index)))
-            .for_each(visit_row),
-    }
+/// Enumerates allowed rows, and keeps its memory between calls.
+#[derive(Default)]
+pub struct RowVisitor {
+    words: Vec<(usize, u64)>,
+    rows: Vec<(Row, u32)>,
 }
 
-/// Like `visit_allowed_rows`, but passes batches of ordinals, in no particular order.
-pub fn visit_allowed_ordinals(
-    row_words: &[RowWord],
-    allowed_rows: AllowedRows,
-    mut visit_batch: impl FnMut(&mut [u32]),
-) {
-    let mut ordinals = Vec::new();
-    if let AllowedRows::Listed(rows) = allowed_rows {
-        ordinals.extend(find_listed_rows(row_words, rows).map(|(_, ordinal)| ordinal as u32));
-        return visit_batch(&mut ordinals);
-    }
-    let mut words = vec![(0, 0); row_words.len().min(BATCH_WORD_COUNT)];
-    for batch in row_words.chunks(BATCH_WORD_COUNT) {
-        ordinals.clear();
-        run_vectorized(
-            #[inline(always)]
-            || {
-                let word_count = match allowed_rows {
-                    // With few matches this loop dominates, so it gets a copy of its own.
-                    AllowedRows::Flat(rows) => {
-                        let allowed_words = rows.as_words();
-                        let get_word = |index| allowed_words.get(index).copied().unwrap_or(0);
-                        find_allowed_words(batch, get_word, &mut words)
-                    }
-                    rows => {
-                        find_allowed_words(batch, |index| rows.get_word(index as u32), &mut words)
-                    }
-                };
-                append_ordinals(batch, &mut words[..word_count], &mut ordinals);
-            },
-        );
-        visit_batch(&mut ordinals);
+impl RowVisitor {
+    /// Calls `visit_batch` with the rows of `row_words` that are in the materialized `allowed_rows`,
+    /// each with its ordinal, in no particular order.
+    pub fn visit_rows(
+        &mut self,
+        row_words: &[RowWord],
+        allowed_rows: AllowedRows,
+        mut visit_batch: impl FnMut(&mut [(Row, u32)]),
+    ) {
+        let Self { words, rows } = self;
+        if let AllowedRows::Listed(listed_rows) = allowed_rows {
+            rows.clear();
+            rows.extend(find_listed_rows(row_words, listed_rows));
+            return visit_batch(rows);
+        }
+        let batch_len = row_words.len().min(BATCH_WORD_COUNT);
+        words.resize(words.len().max(batch_len), (0, 0));
+        for batch in row_words.chunks(BATCH_WORD_COUNT) {
+            rows.clear();
+            run_vectorized(
+                #[inline(always)]
+                || {
+                    let word_count = match allowed_rows {
+                        // With few matches this loop dominates, so it gets a copy of its own.
+                        AllowedRows::Flat(rows) => {
+                            let allowed_words = rows.as_words();
+                            let get_word = |index| allowed_words.get(index).copied().unwrap_or(0);
+                            find_allowed_words(batch, get_word, words)
+                        }
+                        rows => {
+                            find_allowed_words(batch, |index| rows.get_word(index as u32), words)
+                        }
+                    };
+                    append_rows(batch, &mut words[..word_count], rows);
+                },
+            );
+            visit_batch(rows);
+        }
     }
 }
 
 /// Yields those of the ascending `rows` that are in `row_words`, each with its ordinal.
-fn find_listed_rows(row_words: &[RowWord], rows: &[Row]) -> impl Iterator<Item = (Row, usize)> {
+fn find_listed_rows(row_words: &[RowWord], rows: &[Row]) -> impl Iterator<Item = (Row, u32)> {
     let start = rows.partition_point(|row| row / 64 < row_words[0].word_index);
     let end = rows.partition_point(|row| row / 64 <= row_words[row_words.len() - 1].word_index);
-    (rows[start..end].iter()).filter_map(|&row| Some((row, search_ordinal(row_words, row)?)))
+    (rows[start..end].iter()).filter_map(|&row| Some((row, search_ordinal(row_words, row)? as u32)))
 }
 
 /// Stores the indexes of the words of `batch` that have allowed rows, with the bits of those rows.
@@ -289,11 +285,12 @@ fn find_allowed_words(
 
 /// Each pass takes one row of each of `words`, so that no branch depends on a word.
 #[inline(always)]
-fn append_ordinals(batch: &[RowWord], mut words: &mut [(usize, u64)], ordinals: &mut Vec<u32>) {
+fn append_rows(batch: &[RowWord], mut words: &mut [(usize, u64)], rows: &mut Vec<(Row, u32)>) {
     while !words.is_empty() {
-        let get_ordinal =
-            |&(index, bits): &(usize, u64)| batch[index].get_ordinal(bits.trailing_zeros()) as u32;
-        ordinals.extend(words.iter().map(get_ordinal));
+        rows.extend(words.iter().map(|&(index, bits)| {
+            let row = 64 * batch[index].word_index + bits.trailing_zeros();
+            (row, batch[index].get_ordinal(row) as u32)
+        }));
         let mut count = 0;
         for position in 0..words.len() {
             let (index, mut bits) = words[position];

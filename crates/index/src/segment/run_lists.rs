@@ -52,7 +52,7 @@ impl<'a> RunLists<'a> {
     }
 
     #[inline(always)]
-    pub fn iterate_lists(self) -> impl DoubleEndedIterator<Item = ListId> {
+    pub fn iterate_lists(self) -> impl DoubleEndedIterator<Item = ListId> + Clone {
         (0..self.len()).map(move |run_index| match self {
             Self::Narrow(lists) => lists[run_index].into(),
             Self::Wide(lists) => lists[run_index],

@@ -116,11 +116,16 @@ impl<'a> Planner<'a> {
         (self.group.segments.iter()).map(|segment| segment.get_row_count())
     }
 
+    /// Whether the base is about to copy the large segments.
+    fn is_level_due(&self) -> bool {
+        self.segment_rows > self.options.max_segment_rows as u64
+            || (1..=self.segment_rows * self.base_ratio).contains(&self.base_rows)
+    }
+
     fn plan_segment_step(&self) -> Option<Step> {
         let mut max_rows = self.options.max_segment_rows as u64;
-        // The base is about to copy the large segments anyway.
-        if self.segment_rows > max_rows {
-            max_rows /= 8;
+        if self.is_level_due() {
+            max_rows /= LEVEL_SIZE_DIVISOR;
         }
         let buffer_rows = self.group.buffer.get_row_count() as u64;
         let new_rows = buffer_rows * u64::from(buffer_rows >= self.min_buffer_rows);
@@ -143,9 +148,7 @@ impl<'a> Planner<'a> {
             return Some(Step::MergeLevels(merge.first_level));
         }
         let max_rows = self.options.max_segment_rows as u64;
-        if self.segment_rows > max_rows
-            || (1..=self.segment_rows * self.base_ratio).contains(&self.base_rows)
-        {
+        if self.is_level_due() {
             let sizes = self.iterate_segment_sizes().rev();
             let max_rows = max_rows.min((self.base_rows + self.segment_rows) / LEVEL_SIZE_DIVISOR);
             let segment_count = count_merge_inputs(sizes, 1, u64::MAX, max_rows + 1);
@@ -179,7 +182,11 @@ impl ColumnPolicy {
         // The parts of the base are below this size, but all have columns.
         let min_row_count = (group.rows.len() / (8 * ratio)).max(buffer_rows / 2);
         Self {
-            min_entry_count: 2 * min_row_count,
+            min_entry_count: if planner.is_level_due() {
+                usize::MAX
+            } else {
+                2 * min_row_count
+            },
             min_changed_count: buffer_rows.div_ceil(8),
         }
     }

@@ -32,7 +32,7 @@ pub(crate) struct SealedBuffer {
 /// contain every live record.
 #[derive(Clone, Default)]
 pub(crate) struct RecordLog {
-    pub sequences: SharedArray<u64, 128>,
+    pub sequences: SharedArray<u64, 126>,
     pub files: Arc<Vec<Arc<RecordFile>>>,
     pub sealed_buffers: Arc<Vec<Arc<SealedBuffer>>>,
     pub active_buffer: Buffer,
