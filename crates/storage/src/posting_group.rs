@@ -14,7 +14,7 @@ use crate::{StoredCodebook, VectorColumn, posting_base::Base};
 
 /// The bounds of `PostingGroup::size_ratio`.
 pub(crate) const MIN_SIZE_RATIO: u64 = 4;
-pub(crate) const MAX_SIZE_RATIO: u64 = 64;
+pub(crate) const MAX_SIZE_RATIO: u64 = 256;
 /// `PostingGroup::size_ratio` is this, divided by the vectors that the node receives per second.
 /// Until the ratio reaches its minimum, merges then take a constant 2% of one core.
 const SIZE_RATIO_RATE: f64 = 32_768.0;
@@ -96,7 +96,7 @@ impl PostingGroup {
             is_draining: false,
             base: None,
             changed_rows: None,
-            size_ratio: MIN_SIZE_RATIO,
+            size_ratio: MAX_SIZE_RATIO,
             last_freeze: None,
         }
     }
@@ -170,8 +170,9 @@ impl PostingGroup {
             && self.frozen_buffer.get_row_count() > 0
         {
             let rate = (vector_count - previous_count) as f64 / time.elapsed().as_secs_f64();
-            self.size_ratio =
-                ((SIZE_RATIO_RATE / rate) as u64).clamp(MIN_SIZE_RATIO, MAX_SIZE_RATIO);
+            // One pause of an upload must not start a merge of the whole base.
+            let max_ratio = MAX_SIZE_RATIO.min(2 * self.size_ratio);
+            self.size_ratio = ((SIZE_RATIO_RATE / rate) as u64).clamp(MIN_SIZE_RATIO, max_ratio);
         }
     }
 

@@ -17,8 +17,6 @@ use crate::{
 const GARBAGE_DIVISOR: u64 = 8;
 /// A new level copies at most one in this many rows of its group, or one segment.
 const LEVEL_SIZE_DIVISOR: u64 = 8;
-/// The size ratio after `StorageOptions::idle_delay` without writes.
-const IDLE_SIZE_RATIO: u64 = 256;
 /// A full merge waits this many times as long, so that occasional writes do not cause one each.
 const FULL_MERGE_DELAY_FACTOR: u32 = 20;
 /// Columns are updated when one in this many of their entries has changed. A search tests such an
@@ -95,9 +93,9 @@ impl<'a> Planner<'a> {
         }
         let (segment_ratio, base_ratio, min_buffer_rows) =
             if idle_time >= options.idle_delay * FULL_MERGE_DELAY_FACTOR {
-                (u64::MAX, IDLE_SIZE_RATIO, 1)
+                (u64::MAX, MAX_SIZE_RATIO, 1)
             } else if idle_time >= options.idle_delay {
-                (IDLE_SIZE_RATIO, ratio, 1)
+                (MAX_SIZE_RATIO, ratio, 1)
             } else {
                 (ratio, ratio, options.posting_buffer_rows as u64)
             };
@@ -178,7 +176,7 @@ impl ColumnPolicy {
     pub fn new(state: &State, group: &PostingGroup, idle_time: Duration) -> Self {
         let planner = Planner::new(state, group, idle_time);
         let buffer_rows = planner.options.posting_buffer_rows;
-        let ratio = planner.base_ratio.min(MAX_SIZE_RATIO) as usize;
+        let ratio = planner.base_ratio as usize;
         // The parts of the base are below this size, but all have columns.
         let min_row_count = (group.rows.len() / (8 * ratio)).max(buffer_rows / 2);
         Self {
