@@ -17,7 +17,7 @@ use crate::{
     encoding::RowCodes,
     segment::{SegmentBuilder, search_ordinal},
 };
-pub use entry_part::EntryPart;
+use entry_part::{EntryPart, PartInput};
 use row_part::RowPart;
 use row_part::RowRecord;
 
@@ -60,13 +60,22 @@ impl PartitionedPostings {
     }
 
     /// Copies the rows of `segments` for which `is_retained` is true. No merge may be in progress.
-    pub fn add_level(&mut self, segments: &[&PostingSegment], is_retained: impl Fn(Row) -> bool) {
+    pub fn add_level(
+        &mut self,
+        segments: &[&PostingSegment],
+        is_retained: impl Fn(Row) -> bool,
+        encoder: &ColumnEncoder,
+    ) {
         let sections = Vec::from_iter(segments.iter().map(|segment| segment.get_sections()));
         for range_index in 0..self.entry_parts.len() {
             let lists = self.get_range_lists(range_index);
-            let runs = (sections.iter()).flat_map(|sections| sections.iterate_runs(lists.clone()));
+            let inputs = Vec::from_iter(sections.iter().map(|sections| PartInput {
+                block: sections.to_block(),
+                entries: sections.entries,
+                runs: sections.iterate_runs(lists.clone()),
+            }));
             let entry_bytes = self.layout.get_entry_bytes();
-            let part = EntryPart::from_runs(lists.clone(), entry_bytes, runs, &is_retained);
+            let part = EntryPart::from_inputs(lists, entry_bytes, &inputs, &is_retained, encoder);
             self.entry_parts[range_index].push(part);
         }
         let row_lists = Vec::from_iter(sections.iter().map(|sections| sections.list_row_lists()));
@@ -103,13 +112,16 @@ impl PartitionedPostings {
         range_index: usize,
         first_level: usize,
         is_retained: impl Fn(Row) -> bool,
+        encoder: &ColumnEncoder,
     ) -> Vec<Row> {
         let Some(row_range_index) = range_index.checked_sub(self.entry_parts.len()) else {
-            let inputs = self.entry_parts[range_index].split_off(first_level);
-            let runs = inputs.iter().flat_map(EntryPart::iterate_runs);
-            let lists = self.get_range_lists(range_index);
-            let part =
-                EntryPart::from_runs(lists, self.layout.get_entry_bytes(), runs, is_retained);
+            let parts = self.entry_parts[range_index].split_off(first_level);
+            let inputs = Vec::from_iter(parts.iter().map(EntryPart::to_input));
+            let (lists, entry_bytes) = (
+                self.get_range_lists(range_index),
+                self.layout.get_entry_bytes(),
+            );
+            let part = EntryPart::from_inputs(lists, entry_bytes, &inputs, is_retained, encoder);
             self.entry_parts[range_index].push(part);
             return Vec::new();
         };
@@ -149,7 +161,7 @@ impl PartitionedPostings {
         self.entry_parts.iter().flatten().map(EntryPart::to_block)
     }
 
-    /// Creates or updates the columns of each block for which `is_due` is true.
+    /// Updates the columns of each block for which `is_due` is true.
     pub fn encode_columns(&mut self, encoder: &ColumnEncoder, is_due: impl Fn(EntryBlock) -> bool) {
         for part in self.entry_parts.iter_mut().flatten() {
             if is_due(part.to_block()) {
@@ -165,14 +177,11 @@ impl PartitionedPostings {
         };
         for &list in record.lists {
             let part = self.get_entry_part(list, level);
-            let Some(columns) = &part.columns else {
-                continue;
-            };
             let [start, end] = part.get_run_bounds(list).map(|bound| bound as usize);
             let rows = &part.get_rows()[..end];
             let first_index = start + rows[start..].partition_point(|&other| other < row);
             for entry_index in (first_index..end).take_while(|&index| rows[index] == row) {
-                columns.mark_entry_changed(entry_index);
+                part.columns.mark_entry_changed(entry_index);
             }
         }
     }

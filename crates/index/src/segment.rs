@@ -156,18 +156,14 @@ impl<'a> Sections<'a> {
         self.run_starts[run_index] as usize..self.run_starts[run_index + 1] as usize
     }
 
-    /// Yields the list, the rows and the entries of each run of `lists`.
+    /// Yields the list and the entry indexes of each run of `lists`.
     pub fn iterate_runs(
         &self,
         lists: Range<ListId>,
-    ) -> impl Iterator<Item = (ListId, &'a [Row], &'a [u8])> + Clone {
+    ) -> impl Iterator<Item = (ListId, Range<usize>)> + Clone {
         let [first, end] = [lists.start, lists.end].map(|list| self.run_lists.search_list(list).1);
-        let runs = self.run_lists.slice_runs(first..end).iterate_lists();
-        runs.zip(first..).map(|(list, run_index)| {
-            let indexes = self.get_run_entries(run_index);
-            let bytes = indexes.start * self.entry_bytes..indexes.end * self.entry_bytes;
-            (list, &self.entry_rows[indexes], &self.entries[bytes])
-        })
+        let lists = self.run_lists.slice_runs(first..end).iterate_lists();
+        lists.zip((first..end).map(|run_index| self.get_run_entries(run_index)))
     }
 
     /// Returns the primary and the secondary list of each ordinal.

@@ -64,6 +64,15 @@ pub struct EntryColumns {
 }
 
 impl EntryColumns {
+    fn new(flags: Box<[FlagWord]>, fields: Vec<FieldColumn>) -> Self {
+        Self {
+            changed_words: (0..flags.len().div_ceil(64)).map(|_| 0.into()).collect(),
+            changed_count: AtomicUsize::new(0),
+            flags,
+            fields,
+        }
+    }
+
     /// Call it before the publication of a view in which the entry's row has changed or is removed.
     pub fn mark_entry_changed(&self, entry_index: usize) {
         let bit = 1 << (entry_index % 64);
@@ -178,12 +187,63 @@ impl<'a> ColumnEncoder<'a> {
                 bits | u64::from(self.live_rows.contains(rows[bit])) << bit
             });
         }
-        EntryColumns {
-            flags,
-            changed_words: (0..word_count.div_ceil(64)).map(|_| 0.into()).collect(),
-            changed_count: AtomicUsize::new(0),
-            fields: self.fields.iter().map(encode_field).collect(),
+        EntryColumns::new(flags, self.fields.iter().map(encode_field).collect())
+    }
+
+    /// Encodes the output of a merge, which is several times cheaper if its `inputs` have columns.
+    /// `origins` has the input index and the entry index of each entry.
+    pub fn merge_columns(
+        &self,
+        rows: &[Row],
+        inputs: &[EntryBlock],
+        origins: impl Iterator<Item = (usize, usize)> + Clone,
+    ) -> EntryColumns {
+        let word_count = rows.len().div_ceil(64);
+        let inputs = Vec::from_iter(inputs.iter().map(|input| {
+            let columns = input.columns?;
+            let fields = self.fields.iter().map(|(index, dictionary)| {
+                (columns.find_field(index))
+                    .filter(|field| Arc::ptr_eq(&field.dictionary, dictionary))
+            });
+            Some((&columns.flags, fields.collect::<Option<Vec<_>>>()?))
+        }));
+        let mut flags: Box<[_]> = (0..word_count).map(|_| FlagWord::default()).collect();
+        for (entry_index, (input_index, origin)) in origins.clone().enumerate() {
+            let input = inputs[input_index]
+                .as_ref()
+                .map(|(flags, _)| &flags[origin / 64]);
+            let (live_bits, changed_bits) = input.map_or((0, u64::MAX), |word| {
+                (word.live_bits, word.changed_bits.load(Relaxed))
+            });
+            let move_bit = |bits: u64| (bits >> (origin % 64) & 1) << (entry_index % 64);
+            flags[entry_index / 64].live_bits |= move_bit(live_bits);
+            *flags[entry_index / 64].changed_bits.get_mut() |= move_bit(changed_bits);
         }
+        let copy_field = |(field_index, (_, dictionary)): (usize, &(_, Arc<KeyDictionary>))| {
+            let input_planes = Vec::from_iter(inputs.iter().map(|input| {
+                (input.as_ref()).map_or(&[][..], |(_, fields)| &fields[field_index].planes)
+            }));
+            let copy_plane = |plane_index| {
+                let mut plane = create_plane(word_count);
+                for (entry_index, (input_index, origin)) in origins.clone().enumerate() {
+                    let input: Option<&Box<[CodeLine]>> =
+                        input_planes[input_index].get(plane_index);
+                    plane[entry_index / 64].0[entry_index % 64] =
+                        input.map_or(ABSENT_CODE, |input| input[origin / 64].0[origin % 64]);
+                }
+                plane
+            };
+            let plane_count = input_planes
+                .iter()
+                .map(|planes| planes.len())
+                .fold(1, usize::max);
+            FieldColumn {
+                dictionary: dictionary.clone(),
+                planes: (0..plane_count).map(copy_plane).collect(),
+            }
+        };
+        let fields = self.fields.iter().enumerate().map(copy_field).collect();
+        self.encode_columns(rows, Some(&EntryColumns::new(flags, fields)))
     }
 }
 

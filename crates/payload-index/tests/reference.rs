@@ -650,7 +650,13 @@ proptest! {
             (0..rows.len()).filter(|&index| rows[index] == row).for_each(|index| columns.mark_entry_changed(index));
         }
         let updated_columns = shard.encode_columns(&rows, Some(&columns));
+        let inputs = [None, Some(&columns), Some(&updated_columns)].map(|columns| EntryBlock { rows: &rows, columns });
+        let origins = (0..rows.len()).rev().map(|index| (index % 3, index));
+        let merged_rows = Vec::from_iter(rows.iter().rev().copied());
+        let encoder = ColumnEncoder::new(&shard.live_rows, shard.indexes.values(), Some(&columns));
+        let merged_columns = encoder.merge_columns(&merged_rows, &inputs, origins);
         for filter in &filters {
+            shard.check_columns(filter, &merged_rows, Some(&merged_columns));
             snapshot.check_columns(filter, &rows, Some(&columns));
             for columns in [None, Some(&columns), Some(&updated_columns)] {
                 shard.check_columns(filter, &rows, columns);

@@ -124,12 +124,12 @@ impl PostingGroup {
         .chain(self.iterate_buffers().map(Postings::Buffer))
     }
 
-    /// Yields the blocks that can have columns, the oldest last, and whether each is a part of the base.
-    pub(crate) fn iterate_blocks(&self) -> impl Iterator<Item = (EntryBlock<'_>, bool)> {
+    /// Yields the blocks that can have columns, those of the base last.
+    pub(crate) fn iterate_blocks(&self) -> impl Iterator<Item = EntryBlock<'_>> {
         let parts = (self.base.iter()).flat_map(|base| base.get_postings().iterate_blocks());
         (self.segments.iter())
-            .map(|segment| (segment.get_postings().to_block(), false))
-            .chain(parts.map(|block| (block, true)))
+            .map(|segment| segment.get_postings().to_block())
+            .chain(parts)
     }
 
     /// Returns the numbers of rows and of bytes of the base and the segments.

@@ -9,8 +9,13 @@ use liveshard_rows::Row;
 
 use crate::{centroids::ListId, segment::concatenate_aligned};
 
-/// A list, and the rows and the bytes of some of its entries.
-pub type Run<'a> = (ListId, &'a [Row], &'a [u8]);
+/// One input of a merge.
+pub struct PartInput<'a, Runs> {
+    pub block: EntryBlock<'a>,
+    pub entries: &'a [u8],
+    /// Yields ascending lists, each with the indexes of its entries.
+    pub runs: Runs,
+}
 
 /// Sorted by list and row. `clone` is O(1).
 #[derive(Clone)]
@@ -21,47 +26,67 @@ pub struct EntryPart {
     rows: Bytes,
     /// The first entry index of each list, then the entry count.
     run_starts: Bytes,
-    pub columns: Option<Arc<EntryColumns>>,
+    pub columns: Arc<EntryColumns>,
 }
 
 impl EntryPart {
-    /// `runs` belong to `lists`. Sequences in ascending order are merged instead of sorted.
-    pub fn from_runs<'a>(
+    /// The runs of `inputs` belong to `lists`.
+    pub fn from_inputs(
         lists: Range<ListId>,
         entry_bytes: usize,
-        runs: impl Iterator<Item = Run<'a>> + Clone,
+        inputs: &[PartInput<impl Iterator<Item = (ListId, Range<usize>)> + Clone>],
         is_retained: impl Fn(Row) -> bool,
+        encoder: &ColumnEncoder,
     ) -> Self {
-        let mut inputs = Vec::with_capacity(runs.clone().map(|(_, rows, _)| rows.len()).sum());
+        let runs = inputs.iter().flat_map(|input| input.runs.clone());
+        // Each element has a list and a row, then an input index and an entry index.
+        let mut origins = Vec::with_capacity(runs.map(|(_, indexes)| indexes.len()).sum());
         let mut run_starts = vec![0_u32; lists.len() + 1];
-        for (list, rows, entries) in runs {
-            let (offset, previous_count) = (list - lists.start, inputs.len());
-            let entries = rows.iter().zip(entries.chunks_exact(entry_bytes));
-            let entries = entries.filter(|&(&row, _)| is_retained(row));
-            inputs.extend(entries.map(|(&row, entry)| (offset, row, entry)));
-            run_starts[offset as usize + 1] += (inputs.len() - previous_count) as u32;
+        for (input, input_index) in inputs.iter().zip(0_u32..) {
+            for (list, entry_indexes) in input.runs.clone() {
+                let previous_count = origins.len();
+                let entries = input.block.rows[entry_indexes.clone()]
+                    .iter()
+                    .zip(entry_indexes);
+                origins.extend(entries.filter(|&(&row, _)| is_retained(row)).map(
+                    |(&row, index)| {
+                        (
+                            u64::from(list) << 32 | u64::from(row),
+                            input_index,
+                            index as u32,
+                        )
+                    },
+                ));
+                run_starts[(list - lists.start) as usize + 1] +=
+                    (origins.len() - previous_count) as u32;
+            }
         }
-        inputs.sort_by_key(|&(offset, row, _)| u64::from(offset) << 32 | u64::from(row));
+        // The stable sort merges the sorted sequences of the inputs.
+        origins.sort_by_key(|&(key, ..)| key);
         for offset in 0..lists.len() {
             run_starts[offset + 1] += run_starts[offset];
         }
-        let rows = Vec::from_iter(inputs.iter().map(|&(_, row, _)| row));
+        let rows = Vec::from_iter(origins.iter().map(|&(key, ..)| key as Row));
+        let origins = (origins.iter()).map(|&(_, input, index)| (input as usize, index as usize));
+        let blocks = Vec::from_iter(inputs.iter().map(|input| input.block));
+        let columns = encoder.merge_columns(&rows, &blocks, origins.clone());
+        let entries = origins.map(|(input_index, entry_index)| {
+            &inputs[input_index].entries[entry_index * entry_bytes..][..entry_bytes]
+        });
         let arrays: [&[u8]; 2] = [cast_slice(&rows), cast_slice(&run_starts)];
-        let entries = inputs.iter().map(|&(.., entry)| entry);
         let mut bytes = concatenate_aligned(entries.chain(arrays));
         Self {
             first_list: lists.start,
             entry_bytes,
-            entries: bytes.split_to(inputs.len() * entry_bytes),
+            entries: bytes.split_to(rows.len() * entry_bytes),
             rows: bytes.split_to(arrays[0].len()),
             run_starts: bytes,
-            columns: None,
+            columns: Arc::new(columns),
         }
     }
 
     pub fn encode_columns(&mut self, encoder: &ColumnEncoder) {
-        let columns = encoder.encode_columns(self.get_rows(), self.columns.as_deref());
-        self.columns = Some(Arc::new(columns));
+        self.columns = Arc::new(encoder.encode_columns(self.get_rows(), Some(&self.columns)));
     }
 
     #[inline(always)]
@@ -77,7 +102,7 @@ impl EntryPart {
     pub fn to_block(&self) -> EntryBlock<'_> {
         EntryBlock {
             rows: self.get_rows(),
-            columns: self.columns.as_deref(),
+            columns: Some(&self.columns),
         }
     }
 
@@ -94,22 +119,20 @@ impl EntryPart {
         &self.entries[entry_index * self.entry_bytes..][..self.entry_bytes]
     }
 
-    pub fn iterate_runs(&self) -> impl Iterator<Item = Run<'_>> + Clone {
+    pub fn to_input(&self) -> PartInput<'_, impl Iterator<Item = (ListId, Range<usize>)> + Clone> {
         let starts: &[u32] = cast_slice(&self.run_starts);
-        (self.first_list..)
-            .zip(starts.windows(2))
-            .map(|(list, bounds)| {
-                let (start, end) = (bounds[0] as usize, bounds[1] as usize);
-                let entries = &self.entries[start * self.entry_bytes..end * self.entry_bytes];
-                (list, &self.get_rows()[start..end], entries)
-            })
+        let runs = (starts.windows(2)).map(|bounds| bounds[0] as usize..bounds[1] as usize);
+        PartInput {
+            block: self.to_block(),
+            entries: &self.entries,
+            runs: (self.first_list..).zip(runs),
+        }
     }
 
     pub fn get_resident_bytes(&self) -> usize {
-        let column_bytes = self
-            .columns
-            .as_deref()
-            .map(EntryColumns::get_resident_bytes);
-        self.entries.len() + self.rows.len() + self.run_starts.len() + column_bytes.unwrap_or(0)
+        self.entries.len()
+            + self.rows.len()
+            + self.run_starts.len()
+            + self.columns.get_resident_bytes()
     }
 }

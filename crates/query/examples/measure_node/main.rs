@@ -157,13 +157,15 @@ impl StepLog {
 /// Waits for the background work. Occasional writes keep the shards from merging as idle ones do.
 async fn wait_until_settled(shards: &mut [Shard]) -> Result<()> {
     const INTERVAL: Duration = Duration::from_millis(500);
-    let mut previous_time = Duration::ZERO;
-    while get_process_time() - previous_time > INTERVAL / 20 {
+    let mut quiet_count = 0;
+    while quiet_count < 4 {
         for shard in &mut *shards {
             shard.change_points(1).await?;
         }
-        previous_time = get_process_time();
+        let start_time = get_process_time();
         tokio::time::sleep(INTERVAL).await;
+        let is_quiet = get_process_time() - start_time < INTERVAL / 25;
+        quiet_count = if is_quiet { quiet_count + 1 } else { 0 };
     }
     Ok(())
 }

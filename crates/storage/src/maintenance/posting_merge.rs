@@ -123,9 +123,7 @@ impl StepInput {
             changed_rows: group.changed_rows.clone().expect("the step has started"),
             ..StepOutput::default()
         };
-        let existing_columns = group
-            .iterate_blocks()
-            .filter_map(|(block, _)| block.columns);
+        let existing_columns = group.iterate_blocks().filter_map(|block| block.columns);
         let indexes = self.field_indexes.iter().map(|(_, index)| index);
         let encoder = ColumnEncoder::new(&group.rows, indexes, existing_columns.last());
         let mut merge_segments = |inputs: &[Arc<Segment>]| {
@@ -175,7 +173,7 @@ impl StepInput {
                 output.base = group.base.as_ref().map(|base| {
                     let (mut postings, merge) = (base.get_postings().clone(), &base.level_merge);
                     postings.encode_columns(&encoder, |block| {
-                        (self.column_policy).is_due((block, true), &self.field_indexes)
+                        (self.column_policy).is_due(block, &self.field_indexes)
                     });
                     Base::new(postings, base.rows.clone(), merge.clone(), &self.runtime)
                 });
@@ -185,7 +183,7 @@ impl StepInput {
     }
 
     fn needs_columns(&self, postings: &PostingSegment) -> bool {
-        (self.column_policy).is_due((postings.to_block(), false), &self.field_indexes)
+        (self.column_policy).is_due(postings.to_block(), &self.field_indexes)
     }
 
     fn add_level(&self, segments: &[Arc<Segment>], encoder: &ColumnEncoder) -> Arc<Base> {
@@ -198,8 +196,7 @@ impl StepInput {
             ),
         };
         let inputs = Vec::from_iter(segments.iter().map(|segment| segment.get_postings()));
-        postings.add_level(&inputs, |row| group.rows.contains(row));
-        postings.encode_columns(encoder, |block| block.columns.is_none());
+        postings.add_level(&inputs, |row| group.rows.contains(row), encoder);
         for segment in segments {
             let live_rows = segment.rows.iter().filter(|&row| group.rows.contains(row));
             rows |= RoaringBitmap::from_sorted_iter(live_rows).expect("rows ascend");
@@ -217,8 +214,8 @@ impl StepInput {
         });
         let (mut postings, mut rows) = (base.get_postings().clone(), base.rows.clone());
         let is_retained = |row| merge.retained_rows.contains(row);
-        let removed_rows = postings.merge_range(merge.next_range_index, first_level, is_retained);
-        postings.encode_columns(encoder, |block| block.columns.is_none());
+        let removed_rows =
+            postings.merge_range(merge.next_range_index, first_level, is_retained, encoder);
         if !removed_rows.is_empty() {
             *Arc::make_mut(&mut rows) -= RoaringBitmap::from_iter(removed_rows);
         }

@@ -167,7 +167,7 @@ impl<'a> Planner<'a> {
 /// Selects the blocks of one group whose columns are worth encoding.
 #[derive(Clone, Copy)]
 pub(super) struct ColumnPolicy {
-    /// A search tests all entries of a smaller block, which the next merges replace soon.
+    /// A search tests all entries of a smaller segment, which the next merges replace soon.
     min_entry_count: usize,
     min_changed_count: usize,
 }
@@ -177,7 +177,6 @@ impl ColumnPolicy {
         let planner = Planner::new(state, group, idle_time);
         let buffer_rows = planner.options.posting_buffer_rows;
         let ratio = planner.base_ratio as usize;
-        // The parts of the base are below this size, but all have columns.
         let min_row_count = (group.rows.len() / (8 * ratio)).max(buffer_rows / 2);
         Self {
             min_entry_count: if planner.is_level_due() {
@@ -189,10 +188,9 @@ impl ColumnPolicy {
         }
     }
 
-    /// `is_part` is true for a block of the base.
-    pub fn is_due(self, (block, is_part): (EntryBlock, bool), indexes: &FieldIndexes) -> bool {
+    pub fn is_due(self, block: EntryBlock, indexes: &FieldIndexes) -> bool {
         let Some(columns) = block.columns else {
-            return is_part || block.rows.len() >= self.min_entry_count;
+            return block.rows.len() >= self.min_entry_count;
         };
         let min_count = (block.rows.len() / CHANGED_ENTRY_DIVISOR).max(self.min_changed_count);
         columns.get_changed_count() >= min_count
