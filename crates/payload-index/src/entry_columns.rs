@@ -131,6 +131,10 @@ fn iterate_bits(mut bits: u64) -> impl Iterator<Item = usize> {
     })
 }
 
+/// The codes that a `ColumnEncoder` gives to the keys of each field. `clone` is O(1).
+#[derive(Clone, Default)]
+pub struct Dictionaries(Arc<[Arc<KeyDictionary>]>);
+
 /// Creates columns from one state of a shard.
 pub struct ColumnEncoder<'a> {
     live_rows: &'a RowSet,
@@ -138,16 +142,15 @@ pub struct ColumnEncoder<'a> {
 }
 
 impl<'a> ColumnEncoder<'a> {
-    /// Keeps the dictionaries of `existing` that still fit. A search translates its filter once for
-    /// all columns that share one.
+    /// Keeps those of `previous` that still fit. A search translates its filter once for all columns
+    /// that share a dictionary.
     pub fn new(
         live_rows: &'a RowSet,
         indexes: impl Iterator<Item = &'a FieldIndex>,
-        existing: Option<&EntryColumns>,
+        previous: &Dictionaries,
     ) -> Self {
         let fit_dictionary = |index| {
-            let field = existing.and_then(|columns| columns.find_field(index));
-            let previous = field.map(|field| &field.dictionary);
+            let previous = (previous.0.iter()).find(|dictionary| dictionary.belongs_to(index));
             (index, KeyDictionary::fit_to_index(index, previous))
         };
         let indexes = indexes.filter(|index| index.supports_entry_columns());
@@ -155,6 +158,10 @@ impl<'a> ColumnEncoder<'a> {
             live_rows,
             fields: indexes.map(fit_dictionary).collect(),
         }
+    }
+
+    pub fn to_dictionaries(&self) -> Dictionaries {
+        Dictionaries((self.fields.iter().map(|(_, dictionary)| dictionary.clone())).collect())
     }
 
     /// `rows` has the row of each entry. Copies the unchanged entries of `previous`, which must be

@@ -594,9 +594,8 @@ fn list_entry_rows(rows: impl Iterator<Item = Row>) -> Vec<Row> {
 }
 
 impl Shard {
-    fn encode_columns(&self, rows: &[Row], previous: Option<&EntryColumns>) -> EntryColumns {
-        ColumnEncoder::new(&self.live_rows, self.indexes.values(), previous)
-            .encode_columns(rows, previous)
+    fn create_encoder(&self, dictionaries: &Dictionaries) -> ColumnEncoder<'_> {
+        ColumnEncoder::new(&self.live_rows, self.indexes.values(), dictionaries)
     }
 
     /// Returns the indexes of the entries that `retain_matching_entries` keeps.
@@ -644,16 +643,18 @@ proptest! {
         for (payload, row) in payloads.into_iter().zip(0..) {
             shard.set_payload(row, payload);
         }
-        let (snapshot, columns) = (shard.clone(), shard.encode_columns(&rows, None));
+        let snapshot = shard.clone();
+        let first_encoder = snapshot.create_encoder(&Dictionaries::default());
+        let columns = first_encoder.encode_columns(&rows, None);
         for (row, payload) in writes {
             shard.set_payload(row, payload);
             (0..rows.len()).filter(|&index| rows[index] == row).for_each(|index| columns.mark_entry_changed(index));
         }
-        let updated_columns = shard.encode_columns(&rows, Some(&columns));
+        let encoder = shard.create_encoder(&first_encoder.to_dictionaries());
+        let updated_columns = encoder.encode_columns(&rows, Some(&columns));
         let inputs = [None, Some(&columns), Some(&updated_columns)].map(|columns| EntryBlock { rows: &rows, columns });
         let origins = (0..rows.len()).rev().map(|index| (index % 3, index));
         let merged_rows = Vec::from_iter(rows.iter().rev().copied());
-        let encoder = ColumnEncoder::new(&shard.live_rows, shard.indexes.values(), Some(&columns));
         let merged_columns = encoder.merge_columns(&merged_rows, &inputs, origins);
         for filter in &filters {
             shard.check_columns(filter, &merged_rows, Some(&merged_columns));
@@ -680,7 +681,7 @@ fn columns_decide_most_rows_of_a_field_with_more_keys_than_codes() {
     let mut shard = Shard::new(fields.map(|(key, field_type)| (key.parse().unwrap(), field_type)));
     (0..5000).for_each(|row| shard.set_payload(row, create_payload(row)));
     let rows = list_entry_rows(0..5000);
-    let columns = shard.encode_columns(&rows, None);
+    let columns = (shard.create_encoder(&Dictionaries::default())).encode_columns(&rows, None);
     // In this state, only the entries that the columns decide can match.
     let mut empty_shard = shard.clone();
     empty_shard.live_rows = RowSet::default();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liveshard_index::{EncodedVector, PostingBuffer, PostingSegment, Postings};
-use liveshard_payload_index::EntryBlock;
+use liveshard_payload_index::{Dictionaries, EntryBlock};
 use liveshard_rows::{Row, RowSet};
 use liveshard_runtime::{Reclaimer, Runtime};
 use parking_lot::Mutex;
@@ -79,6 +79,8 @@ pub struct PostingGroup {
     /// While columns are being encoded: the rows whose changes they have not seen. It is locked only
     /// together with the state of the replica.
     pub(crate) changed_rows: Option<Arc<Mutex<RoaringBitmap>>>,
+    /// Those of the latest columns.
+    pub(crate) dictionaries: Dictionaries,
     /// Under writes, each segment is more than this many times as large as all smaller ones together.
     pub(crate) size_ratio: u64,
     /// The time and the argument of the last `freeze_buffer`.
@@ -96,6 +98,7 @@ impl PostingGroup {
             is_draining: false,
             base: None,
             changed_rows: None,
+            dictionaries: Dictionaries::default(),
             size_ratio: MAX_SIZE_RATIO,
             last_freeze: None,
         }
@@ -124,7 +127,7 @@ impl PostingGroup {
         .chain(self.iterate_buffers().map(Postings::Buffer))
     }
 
-    /// Yields the blocks that can have columns, those of the base last.
+    /// Yields the blocks that can have columns.
     pub(crate) fn iterate_blocks(&self) -> impl Iterator<Item = EntryBlock<'_>> {
         let parts = (self.base.iter()).flat_map(|base| base.get_postings().iterate_blocks());
         (self.segments.iter())

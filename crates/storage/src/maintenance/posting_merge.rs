@@ -4,7 +4,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use liveshard_index::{PartitionedPostings, PostingSegment};
-use liveshard_payload_index::ColumnEncoder;
+use liveshard_payload_index::{ColumnEncoder, Dictionaries};
 use liveshard_runtime::Runtime;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -113,6 +113,7 @@ struct StepOutput {
     removed_segments: Vec<Arc<Segment>>,
     added_segments: Vec<Arc<Segment>>,
     base: Option<Arc<Base>>,
+    dictionaries: Dictionaries,
 }
 
 impl StepInput {
@@ -123,9 +124,9 @@ impl StepInput {
             changed_rows: group.changed_rows.clone().expect("the step has started"),
             ..StepOutput::default()
         };
-        let existing_columns = group.iterate_blocks().filter_map(|block| block.columns);
         let indexes = self.field_indexes.iter().map(|(_, index)| index);
-        let encoder = ColumnEncoder::new(&group.rows, indexes, existing_columns.last());
+        let encoder = ColumnEncoder::new(&group.rows, indexes, &group.dictionaries);
+        output.dictionaries = encoder.to_dictionaries();
         let mut merge_segments = |inputs: &[Arc<Segment>]| {
             let mut postings = group.merge_postings(inputs, |_| true);
             if self.needs_columns(&postings) {
@@ -243,6 +244,7 @@ impl StepOutput {
         }
         self.mark_rows_changed(&rows);
         (group.changed_rows, group.frozen_buffer) = Default::default();
+        group.dictionaries = self.dictionaries;
         let inputs = &self.removed_segments;
         Arc::make_mut(&mut group.segments)
             .retain(|segment| !inputs.iter().any(|input| Arc::ptr_eq(input, segment)));
