@@ -97,7 +97,7 @@ impl SnapshotIndex {
 
     pub(crate) fn decode_manifest(&self, content: &[u8]) -> Result<Manifest> {
         let manifest = Manifest::from_bytes(content).map_err(build_format_error)?;
-        if *manifest.get_schema() != self.config.vectors {
+        if !manifest.has_vectors(&self.config.vectors) {
             return Err(build_format_error(
                 "a manifest and the index have different vector parameters",
             ));

@@ -27,7 +27,7 @@ pub(crate) fn are_forks_compatible(map: &ShardMap, other_map: &ShardMap) -> bool
         && map.collections.iter().all(|(id, collection)| {
             other_map.collections.get(id).is_none_or(|other| {
                 other.name == collection.name
-                    && other.config.vectors == collection.config.vectors
+                    && other.get_founding_vectors() == collection.get_founding_vectors()
                     && other.config.shard_count == collection.config.shard_count
             })
         })

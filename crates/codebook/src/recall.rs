@@ -7,16 +7,14 @@ use liveshard_model::{
     CollectionId, QueryRequest, QueryTarget, ScoredRecord, SearchEffort, VectorInput, VectorName,
 };
 use liveshard_read::query_points;
-use liveshard_routing::{
-    CollectionResult, ResolvedCollection, collect_reports, get_codebook, register_handler,
-};
+use liveshard_routing::{CollectionResult, collect_reports, get_codebook, register_handler};
 use liveshard_shard_map::Collection;
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     manager::{CodebookManager, Measurements},
-    sampling::collect_sample,
+    sampling::{collect_sample, run_on_vector},
 };
 
 const TARGET_RECALL: f32 = 0.95;
@@ -157,8 +155,9 @@ async fn measure_recall(
                 // One hit is normally the stored vector itself.
                 ..QueryRequest::new(query, LIMIT + 1)
             };
-            let resolved = ResolvedCollection::from_collection(collection.clone());
-            Ok(query_points(&manager.executor, resolved, vec![request])
+            let search =
+                |resolved| query_points(&manager.executor, resolved, vec![request.clone()]);
+            Ok(run_on_vector(manager, collection, vector_name, search)
                 .await?
                 .remove(0))
         };

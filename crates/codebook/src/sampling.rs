@@ -3,10 +3,10 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use liveshard_model::{Result, ShardId, Vector, VectorName};
+use liveshard_model::{Error, Result, ShardId, Vector, VectorName};
 use liveshard_query::GroupedViews;
 use liveshard_read::{ReadOperation, read_shards};
-use liveshard_routing::{CollectionResult, ResolvedCollection};
+use liveshard_routing::{CollectionError, CollectionResult, ResolvedCollection};
 use liveshard_runtime::{Backoff, Pool, Runtime};
 use liveshard_shard_map::Collection;
 use liveshard_transport::TrafficClass;
@@ -22,7 +22,7 @@ const LARGE_SAMPLE_BACKOFF: Backoff =
     Backoff::for_background().with_timeout(Duration::from_secs(60));
 
 /// Reads the positions `range` of one shard's sample of `vector_count` vectors.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SampleVectors {
     vector_name: VectorName,
     vector_count: usize,
@@ -39,7 +39,7 @@ impl ReadOperation for SampleVectors {
     async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Vector> {
         let column = views[0]
             .get_vector_column(&self.vector_name)
-            .expect("the name comes from the schema");
+            .ok_or_else(|| create_removal_error(&self.vector_name))?;
         let (sampled_column, vector_count, seed) = (column.clone(), self.vector_count, self.seed);
         let rows = runtime
             .run_blocking(Pool::Background, move || {
@@ -134,9 +134,48 @@ async fn read_batch(
     shard_id: ShardId,
     operation: SampleVectors,
 ) -> CollectionResult<Vector> {
-    let resolved = ResolvedCollection::from_collection(collection.clone());
-    let mut batches = read_shards(&manager.reader, &resolved, &[shard_id], operation).await?;
-    Ok(batches.remove(0))
+    let operation = &operation;
+    let read = |resolved| async move {
+        read_shards(&manager.reader, &resolved, &[shard_id], operation.clone()).await
+    };
+    Ok(
+        run_on_vector(manager, collection, &operation.vector_name, read)
+            .await?
+            .remove(0),
+    )
+}
+
+fn create_removal_error(vector_name: &str) -> Error {
+    Error::NotFound(format!("vector {vector_name:?} has been removed"))
+}
+
+/// Runs `read` with a map that the shards accept, so that it cannot reach a later vector of the
+/// same name. Fails once the vector of `collection` has been removed.
+pub(crate) async fn run_on_vector<T, F: Future<Output = CollectionResult<T>>>(
+    manager: &CodebookManager,
+    collection: &Collection,
+    vector_name: &str,
+    read: impl Fn(ResolvedCollection) -> F,
+) -> CollectionResult<T> {
+    let added_version = collection.find_added_version(vector_name);
+    loop {
+        let resolved = {
+            let map = manager.cluster.load_map();
+            let collection = (map.collections.get(&collection.id).cloned())
+                .filter(|current| current.find_added_version(vector_name) == added_version)
+                .ok_or_else(|| create_removal_error(vector_name))?;
+            ResolvedCollection {
+                collection,
+                map_version: map.version,
+            }
+        };
+        match read(resolved).await {
+            Err(CollectionError::StaleMap { minimum_version }) => {
+                manager.cluster.wait_for_version(minimum_version).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Concatenates the batches of `sample_vectors`, for a small `vector_count`.

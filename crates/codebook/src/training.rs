@@ -10,12 +10,12 @@ use liveshard_index::{
     DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due, train_codebook,
     train_split_codebook,
 };
-use liveshard_model::{ClusterVersion, CollectionId, Error, VectorName};
+use liveshard_model::{ClusterVersion, CollectionId, Error, MapVersion, VectorName};
 use liveshard_read::read_statistics;
 use liveshard_replica::ShardReplica;
 use liveshard_routing::{CollectionResult, get_codebook, get_local_replica};
 use liveshard_runtime::{Pool, Runtime};
-use liveshard_shard_map::{CodebookInfo, Collection, Command};
+use liveshard_shard_map::{CodebookInfo, Collection};
 use liveshard_storage::StoredCodebook;
 use tokio::time::{Instant, sleep};
 
@@ -64,6 +64,7 @@ pub(crate) async fn run_trainer(manager: Arc<CodebookManager>, collection_id: Co
         last_growths: BTreeMap::new(),
         schedules: BTreeMap::new(),
     };
+    let mut schema_version = MapVersion::default();
     loop {
         sleep(trainer.check_interval).await;
         manager.runtime.pass_failpoint("node.check_codebooks").await;
@@ -77,6 +78,12 @@ pub(crate) async fn run_trainer(manager: Arc<CodebookManager>, collection_id: Co
         else {
             return;
         };
+        if std::mem::replace(&mut schema_version, collection.get_schema_version()) != schema_version
+        {
+            trainer.missing_since.clear();
+            trainer.last_growths.clear();
+            trainer.schedules.clear();
+        }
         let first_replica = get_local_replica(&manager.reconciler, collection.shards[0].key);
         let Some(written_counts) = first_replica
             .filter(|replica| replica.get_group().get_status().is_leader)
@@ -146,7 +153,15 @@ impl Trainer<'_> {
         for (vector_name, &vector_count) in statistics
             .vector_counts
             .iter()
-            .filter(|(_, count)| **count > 0)
+            // A shard can still have a removed vector.
+            .filter(|(name, count)| {
+                **count > 0
+                    && collection
+                        .config
+                        .vectors
+                        .get(*name)
+                        .is_some_and(|params| params.is_single_dense())
+            })
         {
             // Ids are hashed to shards, so the first shard receives its share of any writes.
             let written_count = written_counts
@@ -312,20 +327,13 @@ async fn replace_codebook(
         .get_codebook_store()
         .save_codebook(content)
         .await?;
-    let command = Command::SetCodebook {
-        collection_id: collection.id,
-        vector_name: vector_name.to_owned(),
-        expected_hash: collection
-            .codebooks
-            .get(vector_name)
-            .map(|codebook| codebook.hash),
-        codebook: CodebookInfo {
-            hash: stored_codebook.get_hash(),
-            byte_count,
-            trained_vector_count: vector_count,
-            source_node_id: manager.cluster.get_node_id(),
-        },
+    let codebook = CodebookInfo {
+        hash: stored_codebook.get_hash(),
+        byte_count,
+        trained_vector_count: vector_count,
+        source_node_id: manager.cluster.get_node_id(),
     };
+    let command = collection.build_codebook_command(vector_name, codebook);
     runner.0.pass_failpoint("node.publish_codebook").await;
     manager.cluster.submit_command(command).await?;
     tracing::info!(collection_id = %collection.id, ?vector_name, vector_count, list_count, estimated_recall, duration = ?start_time.elapsed(), "published a codebook");

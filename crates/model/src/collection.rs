@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::AddAssign, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterVersion, Datatype, JsonPath, Payload, SparseVector, TextAnalysis, Vector, VectorName,
-    limits,
+    ClusterVersion, Datatype, JsonPath, MapVersion, Payload, SparseVector, TextAnalysis, Vector,
+    VectorName, limits,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,8 +102,34 @@ impl VectorParams {
     }
 }
 
-/// Fixed when the collection is created.
+/// Names can be added and removed. The parameters of a name never change.
 pub type VectorSchema = BTreeMap<VectorName, VectorParams>;
+
+/// The vector columns that every shard of a collection must have as of the map `version`. Since
+/// cluster version 4. It is stored by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardSchema {
+    pub version: MapVersion,
+    pub vectors: VectorSchema,
+    /// When each of `vectors` was added, unless the collection was created with it. A column from
+    /// before that version belongs to a removed vector of the same name.
+    pub added_versions: BTreeMap<VectorName, MapVersion>,
+}
+
+impl ShardSchema {
+    pub fn get_added_version(&self, name: &str) -> MapVersion {
+        self.added_versions.get(name).copied().unwrap_or_default()
+    }
+}
+
+/// Adds `vector_name`, or removes it if `params` is `None`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct VectorNameChange {
+    pub vector_name: VectorName,
+    pub params: Option<VectorParams>,
+    /// A JSON merge patch of `CollectionConfig::tuning`, which applies only if the names change.
+    pub tuning_patch: TuningParams,
+}
 
 /// Parameters that only tune Qdrant's engine. They are stored and returned, and have no effect.
 /// `liveshard-api` defines the keys.

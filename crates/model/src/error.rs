@@ -47,6 +47,12 @@ impl Error {
         ))
     }
 
+    pub fn from_superseded_vector(name: &str) -> Self {
+        Self::Unavailable(format!(
+            "Vector `{name}` was not added, because a concurrent request, restore or recovery has changed it. Repeat the request"
+        ))
+    }
+
     pub fn from_unknown_point(id: crate::PointId) -> Self {
         Self::NotFound(format!("Not found: No point with id {id} found"))
     }

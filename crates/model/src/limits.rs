@@ -34,6 +34,12 @@ impl Limit {
 pub const NAME_LENGTH: Limit = Limit::new("the length of a collection or alias name", 1, 255);
 pub const VECTOR_NAME_BYTE_COUNT: Limit = Limit::new("the size of a vector name in bytes", 0, 200);
 pub const VECTOR_NAME_COUNT: Limit = Limit::new("the number of named vectors", 0, 64);
+/// A shard keeps an empty column for each removed name.
+pub const ADDED_VECTOR_NAME_COUNT: Limit = Limit::new(
+    "the number of vector names added since the creation of the collection",
+    0,
+    1_000,
+);
 pub const DIMENSION: Limit = Limit::new("the vector size", 1, 65_536);
 pub const SPARSE_ELEMENT_COUNT: Limit =
     Limit::new("the number of `indices` in a sparse vector", 0, 65_536);

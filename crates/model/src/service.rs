@@ -44,6 +44,8 @@ pub trait Service:
         key: JsonPath,
         schema: Option<FieldSchema>,
     ) -> Result<()>;
+    /// Succeeds without a change if the name already has these parameters, or is already absent.
+    async fn change_vector_name(&self, name: &str, change: VectorNameChange) -> Result<()>;
 
     async fn list_aliases(&self) -> Result<Vec<Alias>>;
     /// Resolves `names` in the node's own map, which may be stale, and omits unknown ones.

@@ -16,6 +16,7 @@ mod space_monitor;
 mod startup;
 mod status;
 mod transfer_pacing;
+mod vector_names;
 
 pub use liveshard_backup::{BackupOptions, BackupStore};
 pub use liveshard_cluster::{ClusterOptions, Exit};

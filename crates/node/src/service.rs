@@ -114,6 +114,14 @@ impl Service for Node {
         .await
     }
 
+    async fn change_vector_name(&self, name: &str, change: VectorNameChange) -> Result<()> {
+        let name = name.to_owned();
+        self.run_to_completion(|components| async move {
+            crate::vector_names::change_vector_name(&components.catalog, &name, change).await
+        })
+        .await
+    }
+
     async fn list_aliases(&self) -> Result<Vec<Alias>> {
         let (components, _permit) = self.admit_request()?;
         Ok(read_current_map(&components.cluster).await?.list_aliases())

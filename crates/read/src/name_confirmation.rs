@@ -50,10 +50,11 @@ pub async fn refresh_collection(
             })?;
             resolve_collection(&reader.cluster, name).await
         }
-        // Validation reaches no shard, so it may have used a former binding or payload schema.
+        // Validation reaches no shard, so it may have used a former binding or schema.
         CollectionError::Failed(error @ Error::InvalidInput(_)) => {
             let current = resolve_confirmed_collection(reader, name).await?;
             if current.collection.id == resolved.collection.id
+                && current.collection.config.vectors == resolved.collection.config.vectors
                 && current.collection.config.payload_schema
                     == resolved.collection.config.payload_schema
             {

@@ -11,7 +11,7 @@ use std::{
 use liveshard_cluster::Cluster;
 use liveshard_model::{CollectionId, Error, GlobalShardId, MapVersion, ShardId};
 use liveshard_query::GroupedViews;
-use liveshard_replica::ShardReplica;
+use liveshard_replica::{ShardReplica, is_schema_outdated};
 use liveshard_replication::{BarrierError, Replication};
 use liveshard_routing::may_be_replaced;
 use liveshard_runtime::{
@@ -208,20 +208,26 @@ async fn load_views(server: &ReadServer, key: LoadKey) -> Result<LoadedViews, Re
     if !is_request_expensive() {
         server.read_queue.yield_to_executor(&server.runtime).await;
     }
-    let minimum_version = replicas
+    let mut minimum_version = replicas
         .iter()
         .map(|replica| replica.get_minimum_map_version())
         .max()
         .unwrap_or_default();
-    let views = load_grouped_views(
-        server.cluster.get_node_id(),
-        server
-            .cluster
-            .load_map()
-            .collections
-            .get(&key.collection_id),
-        replicas,
-    );
+    let views = {
+        let map = server.cluster.load_map();
+        let collection = map.collections.get(&key.collection_id);
+        let views = load_grouped_views(server.cluster.get_node_id(), collection, replicas);
+        for view in views.iter() {
+            minimum_version = minimum_version.max(view.get_schema_version());
+            if collection
+                .is_some_and(|collection| is_schema_outdated(view, collection, map.version))
+            {
+                let failures = (key.shard_ids.iter()).map(|&id| (id, ReplicaFailure::NotCaughtUp));
+                return Err(ReadRefusal::Shards(failures.collect()));
+            }
+        }
+        views
+    };
     server.runtime.pass_failpoint("node.load_views").await;
     Ok(LoadedViews {
         views,

@@ -1,7 +1,7 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, PointId, RestoreId, Tagged};
+use liveshard_model::{Error, MapVersion, PointId, RestoreId, ShardSchema, Tagged};
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub enum ShardCommand {
     },
     /// Since cluster version 4. It is no write, so it does not prevent a `Seal`.
     ChangeSnapshotHashes(Tagged<SnapshotHashChange>),
+    /// Since cluster version 4. Also raises the minimum map version. It is no write either.
+    SetSchema(Tagged<ShardSchema>),
 }
 
 impl ShardCommand {

@@ -116,6 +116,11 @@ impl StateMachine for ShardStateMachine {
                 change.apply_to_hashes(&mut self.0.snapshot_hashes.lock());
                 ShardResponse::Applied
             }
+            ShardCommand::SetSchema(Tagged(schema)) => {
+                (self.0.minimum_map_version).fetch_max(schema.version.0, SeqCst);
+                self.0.store.apply_schema(&schema);
+                ShardResponse::Applied
+            }
             ShardCommand::Unseal(id) => {
                 self.0.restore_state.lock().unseal_shard(id);
                 ShardResponse::Applied

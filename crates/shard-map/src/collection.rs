@@ -8,7 +8,7 @@ use std::{
 
 use liveshard_model::{
     CollectionConfig, CollectionId, ContentHash, GlobalShardId, MapVersion, NodeId, PointId,
-    ReplicaId, ShardId, VectorName,
+    ReplicaId, ShardId, ShardSchema, VectorName, VectorSchema,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +27,50 @@ pub struct Collection {
     pub shards: Vec<Arc<Shard>>,
     /// The current codebook of each vector name that has one.
     pub codebooks: BTreeMap<VectorName, CodebookInfo>,
+    /// Since cluster version 4. Absent until the first addition or removal of a vector name.
+    pub vector_changes: Option<VectorChanges>,
+}
+
+/// It is stored by name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VectorChanges {
+    /// The columns with which the log of an empty replica starts.
+    pub founding_vectors: VectorSchema,
+    /// Has `CollectionConfig::vectors` and the pending names.
+    pub shard_schema: ShardSchema,
+    pub addition_count: usize,
 }
 
 impl Collection {
+    /// Returns `None` if the vector names have never changed.
+    pub fn get_shard_schema(&self) -> Option<&ShardSchema> {
+        Some(&self.vector_changes.as_ref()?.shard_schema)
+    }
+
+    /// The version of the last change of the shard schema, or 0.
+    pub fn get_schema_version(&self) -> MapVersion {
+        (self.get_shard_schema()).map_or(MapVersion::default(), |schema| schema.version)
+    }
+
+    /// The vectors of `config`, and the pending ones.
+    pub fn get_shard_vectors(&self) -> &VectorSchema {
+        (self.get_shard_schema()).map_or(&self.config.vectors, |schema| &schema.vectors)
+    }
+
+    pub fn get_founding_vectors(&self) -> &VectorSchema {
+        (self.vector_changes.as_ref())
+            .map_or(&self.config.vectors, |changes| &changes.founding_vectors)
+    }
+
+    /// Distinguishes a vector of `config` from earlier ones of its name. It is 0 for a founding vector.
+    pub fn find_added_version(&self, vector_name: &str) -> Option<MapVersion> {
+        self.config.vectors.get(vector_name)?;
+        let schema = self.get_shard_schema();
+        Some(schema.map_or(MapVersion::default(), |schema| {
+            schema.get_added_version(vector_name)
+        }))
+    }
+
     pub fn get_shard(&self, shard_id: ShardId) -> Option<&Arc<Shard>> {
         self.shards.get(shard_id.0 as usize)
     }

@@ -9,14 +9,14 @@ use std::{
 
 use liveshard_model::{
     AliasOperation, ClusterVersion, CollectionConfig, CollectionId, ContentHash, FieldSchema,
-    GlobalShardId, JsonPath, MapVersion, NodeId, QuorumRestriction, ReplicaId, TransferId,
+    GlobalShardId, JsonPath, MapVersion, NodeId, QuorumRestriction, ReplicaId, Tagged, TransferId,
     UpdateCollection, VectorName,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     CodebookInfo, JoinToken, MigrationCommand, NodeLocation, Replica, Shard, SnapshotCommand,
-    TransferEvent, TransferRequest, WorkingReplicas,
+    TransferEvent, TransferRequest, VectorCommand, WorkingReplicas,
 };
 
 /// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
@@ -161,6 +161,8 @@ pub enum Command {
     SkipVersions(MapVersion),
     /// Requires cluster version 4.
     Migration(CollectionId, MigrationCommand),
+    /// Requires cluster version 4.
+    Vector(CollectionId, Tagged<VectorCommand>),
 }
 
 /// The variant order is part of the stored format: append new variants.

@@ -306,7 +306,7 @@ impl ShardMap {
         })
     }
 
-    pub(crate) fn require_collection(&self, id: CollectionId) -> Result<&Arc<Collection>> {
+    pub fn require_collection(&self, id: CollectionId) -> Result<&Arc<Collection>> {
         (self.collections.get(&id))
             .ok_or_else(|| Error::NotFound(format!("Collection with id {id} has been deleted")))
     }

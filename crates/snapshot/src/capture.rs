@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_backup::{SnapshotIndex, SnapshotReader};
 use liveshard_model::{Error, GlobalShardId, NodeId, Result, ShardId, SnapshotId, SpaceLevel};
+use liveshard_replica::{ShardReplica, is_schema_outdated};
 use liveshard_routing::ShardBackoff;
 use liveshard_shard_map::{Collection, FileLocation, ShardMap, SnapshotContents};
 use liveshard_storage::{FileDescriptor, Manifest};
@@ -117,6 +118,20 @@ pub(crate) async fn capture_shards(
     }
     let map = snapshots.cluster.read_linearizable_map().await?;
     check_restores(&map, collection, shard_id)?;
+    let has_same_vectors = |current: &Arc<Collection>| {
+        current.get_schema_version() == collection.get_schema_version()
+            && current.config.vectors == collection.config.vectors
+    };
+    if !map
+        .collections
+        .get(&collection.id)
+        .is_none_or(has_same_vectors)
+    {
+        return Err(Error::Unavailable(format!(
+            "The vector names of collection `{}` changed during its capture. Repeat the request",
+            collection.name
+        )));
+    }
     drop(map);
 
     let location = FileLocation::Snapshot {
@@ -190,6 +205,17 @@ async fn capture_shard(
     }
 }
 
+/// A recovered shard has removed columns until its leader has committed the schema again.
+fn check_schema(map: &ShardMap, replica: &ShardReplica) -> Result<()> {
+    let view = replica.get_store().load_view();
+    match map.collections.get(&replica.get_key().collection_id) {
+        Some(collection) if is_schema_outdated(&view, collection, map.version) => {
+            Err(create_replica_error())
+        }
+        _ => Ok(()),
+    }
+}
+
 pub(crate) async fn link_checkpoint(
     server: Arc<SnapshotServer>,
     request: LinkCheckpoint,
@@ -199,6 +225,7 @@ pub(crate) async fn link_checkpoint(
         global_shard_id,
     } = request;
     let replica = wait_for_current_replica(&server, global_shard_id).await?;
+    check_schema(&server.cluster.load_map(), &replica)?;
     {
         let mut creation = pin!(replica.get_group().create_checkpoint());
         loop {

@@ -28,6 +28,7 @@ mod records;
 mod replica;
 mod resident_size;
 mod row_allocator;
+mod schema_changes;
 mod sparse_postings;
 mod state;
 mod store;

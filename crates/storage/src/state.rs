@@ -130,9 +130,9 @@ impl State {
         self.append_payload(FieldUpdate::new(row, point.payload));
         self.checkpoints.changes.vector_rows.insert(row);
         for (name, write) in point.vectors {
-            let column_index = self.view.columns.iter().position(|column| {
-                column.get_name() == name && column.get_params().is_vector_compatible(&write.vector)
-            });
+            let mut columns = self.view.columns.iter();
+            let column_index =
+                columns.position(|column| !column.is_removed && column.get_name() == name);
             let column_index = column_index.expect("a logged vector matches the schema");
             let datatype = self.view.columns[column_index].get_params().datatype;
             self.append_record(
@@ -156,8 +156,9 @@ impl State {
         self.remove_record(PAYLOAD_LOG_NUMBER, row);
         self.index_payload(FieldUpdate::new(row, Payload::default()));
         for column_index in 0..self.view.columns.len() {
-            let column = self.get_view_mut().get_column_mut(column_index);
-            if column.rows.remove(row) {
+            if self.view.columns[column_index].rows.contains(row) {
+                let column = self.get_view_mut().get_column_mut(column_index);
+                column.rows.remove(row);
                 column.detach_row(row);
                 self.remove_record(column_index + 1, row);
             }

@@ -68,6 +68,9 @@ impl ReplicaStore {
     /// It fails only if the store is closed. After a cancellation, the caller must close it. No
     /// view and no checkpoint then has any part of the write.
     pub async fn apply_write(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
+        if let Err(error) = self.get_applied_view().check_vectors(&write) {
+            return Ok(WriteOutcome::Rejected(error));
+        }
         let mut outcome = WriteOutcome::Applied;
         match write {
             ShardWrite::Upsert(points) => {

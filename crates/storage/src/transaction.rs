@@ -456,7 +456,7 @@ fn create_mutation(
             }
         }
         (Some(point), _) => {
-            for (column_index, column) in view.iterate_vector_columns().enumerate() {
+            for (column_index, column) in view.columns.iter().enumerate() {
                 if let Some(row) = point.find_stored_vector(column) {
                     missing_vectors.push((column_index, row));
                     missing_bytes += column.get_vector_bytes(row);

@@ -54,6 +54,8 @@ impl Deref for StoredVector {
 pub struct VectorColumn {
     name: Arc<str>,
     params: VectorParams,
+    /// See `schema_changes.rs`.
+    pub(crate) is_removed: bool,
     pub(crate) rows: RowSet,
     pub(crate) unindexed_rows: RowSet,
     pub(crate) log: RecordLog,
@@ -67,11 +69,19 @@ impl VectorColumn {
         Self {
             name: name.into(),
             params,
+            is_removed: false,
             rows: RowSet::default(),
             unindexed_rows: RowSet::default(),
             log: RecordLog::default(),
             groups: Vec::new(),
             sparse_postings: SparsePostings::default(),
+        }
+    }
+
+    pub(crate) fn from_removed(params: VectorParams) -> Self {
+        Self {
+            is_removed: true,
+            ..Self::new("", params)
         }
     }
 

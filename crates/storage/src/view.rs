@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, iter, sync::Arc};
 
 use liveshard_model::{
-    ContentHash, FieldType, JsonPath, Payload, PayloadSchema, PointId, Result, Statistics,
-    VectorName,
+    ContentHash, FieldType, JsonPath, MapVersion, Payload, PayloadSchema, PointId, Result,
+    Statistics, VectorName,
 };
 use liveshard_payload_index::{FieldIndex, RowSource};
 use liveshard_rows::{Row, RowSet};
@@ -33,8 +33,9 @@ pub struct View {
     pub(crate) points: PointTable,
     pub(crate) payloads: RecordLog,
     pub(crate) field_indexes: FieldIndexes,
-    /// In name order.
+    /// The founding columns in name order, then the added ones. Removed columns stay.
     pub(crate) columns: Vec<Arc<VectorColumn>>,
+    pub(crate) schema_version: MapVersion,
     pub(crate) targets: Arc<IndexTargets>,
     pub(crate) log_index: u64,
     /// The outdated rows of `field_indexes` wait for memory, so nothing may wait for them.
@@ -45,6 +46,11 @@ impl View {
     /// The view has exactly the writes through this index.
     pub fn get_log_index(&self) -> u64 {
         self.log_index
+    }
+
+    /// The version of the last applied `ShardSchema`, or 0. The view serves no older map.
+    pub fn get_schema_version(&self) -> MapVersion {
+        self.schema_version
     }
 
     pub fn get_live_rows(&self) -> &RowSet {
@@ -88,9 +94,9 @@ impl View {
             .find(|column| column.get_name().bytes().eq(name.bytes()))
     }
 
-    /// One column per vector of the schema, in name order.
+    /// One column per vector of the schema.
     pub fn iterate_vector_columns(&self) -> impl Iterator<Item = &VectorColumn> {
-        self.columns.iter().map(Arc::as_ref)
+        (self.columns.iter().map(Arc::as_ref)).filter(|column| !column.is_removed)
     }
 
     /// The size of the payload in bytes, found without I/O.
@@ -102,10 +108,12 @@ impl View {
     /// An upper bound of the size of a point's vectors, apart from the sparse vectors and
     /// multi-vectors that a write adds. `row` is that of the stored point.
     pub fn estimate_vector_bytes(&self, row: Option<Row>) -> usize {
-        let sizes = self.columns.iter().map(|column| match column.get_params() {
-            params if params.is_single_dense() => params.dimension * size_of::<f32>(),
-            _ => row.map_or(0, |row| column.get_vector_bytes(row)),
-        });
+        let sizes = self
+            .iterate_vector_columns()
+            .map(|column| match column.get_params() {
+                params if params.is_single_dense() => params.dimension * size_of::<f32>(),
+                _ => row.map_or(0, |row| column.get_vector_bytes(row)),
+            });
         sizes.sum()
     }
 
@@ -132,8 +140,7 @@ impl View {
         Statistics {
             point_count: self.get_live_rows().len() as u64,
             vector_counts: self
-                .columns
-                .iter()
+                .iterate_vector_columns()
                 .filter(|column| column.get_params().is_single_dense())
                 .map(|column| (column.get_name().into(), column.rows.len() as u64))
                 .collect(),

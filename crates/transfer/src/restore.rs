@@ -5,7 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterVersion, Error, ReplicaId, Result, ShardId};
+use liveshard_model::{
+    ClusterVersion, Error, ReplicaId, Result, ShardId, format::has_positional_encoding,
+};
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, MemoryShare, Runtime, SpacePurpose};
 use liveshard_shard_map::{FileLocation, Restore, Shard, SnapshotCommand};
@@ -109,6 +111,7 @@ impl RestoreInstaller {
             .run_while_undecided(self.stage_files(is_source_unavailable))
             .await?;
         let manifest = (self.run_while_undecided(self.validate_content(manifest))).await?;
+        let manifest = self.bind_schema(manifest)?;
         let continues_versions = (self.context.cluster.load_map()).continues_point_versions(self.restore.id)
             // Tests need the groups that a restore below cluster version 3 has founded.
             && !(self.context.runtime.get_failpoints()).is_held("restore.repeat_versions");
@@ -120,6 +123,33 @@ impl RestoreInstaller {
             ShardReplica::to_founding_manifest(manifest, continues_versions, source_hash);
         self.staging.commit_manifest(manifest.to_bytes()).await?;
         self.verify_install().await
+    }
+
+    /// All founders get the same result, because the vector names cannot change during a restore.
+    fn bind_schema(&self, manifest: Manifest) -> Result<Manifest> {
+        let map = self.context.cluster.load_map();
+        let collection = (map.collections.get(&self.restore.collection_id))
+            .filter(|_| map.restores.contains_key(&self.restore.id))
+            .ok_or_else(|| {
+                Error::NotFound(format!("Restore {} is not running", self.restore.id))
+            })?;
+        if !manifest.has_vectors(&collection.config.vectors) {
+            return Err(Error::InvalidInput(format!(
+                "The snapshot has vectors {:?}, expected {:?}",
+                manifest.get_schema(),
+                collection.config.vectors
+            )));
+        }
+        let manifest =
+            manifest.into_schema(&collection.config.vectors, collection.get_schema_version());
+        if map.cluster_version < ClusterVersion::V4 && !has_positional_encoding(&manifest) {
+            return Err(Error::InvalidInput(format!(
+                "The snapshot of a collection whose vector names have changed needs cluster version {}, but the cluster has version {}",
+                ClusterVersion::V4,
+                map.cluster_version
+            )));
+        }
+        Ok(manifest)
     }
 
     async fn stage_files(

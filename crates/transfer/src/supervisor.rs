@@ -138,7 +138,7 @@ impl Supervisor {
         let directory = self.staging.get_replica_directory();
         let store = match ReplicaStore::open(storage, directory).await {
             Err(Error::NotFound(_)) if self.is_empty_founder().await? => {
-                let schema = &self.collection.config.vectors;
+                let schema = self.collection.get_founding_vectors();
                 ShardReplica::create_founding_store(storage, directory, schema).await?
             }
             result => result?,

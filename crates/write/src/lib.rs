@@ -21,7 +21,7 @@ mod space_admission;
 mod steps;
 
 pub use coordinator::WriteCoordinator;
-pub use map_fences::{complete_fences, fence_collection};
+pub use map_fences::{commit_shard_schema, complete_fences, fence_collection};
 pub use proposal::{Proposer, propose_to_shard};
 pub use proposal_server::ProposalServer;
 pub use rebind::rebind_names;

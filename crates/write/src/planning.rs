@@ -55,7 +55,7 @@ pub(crate) async fn update_plan(
     work: &mut PendingWork,
 ) -> Result<()> {
     check_restores(coordinator, resolved, work).await?;
-    if !work.has_outdated_filter(resolved) {
+    if !work.is_outdated(resolved) {
         return Ok(());
     }
     // The division into steps does not depend on the schema.
@@ -120,8 +120,8 @@ async fn plan_steps(
         work: PendingWork {
             steps: BTreeMap::new(),
             concurrent_shard_count: MAX_CONCURRENT_SHARDS,
-            bound_schema: (operations.iter().any(has_filter))
-                .then(|| resolved.collection.config.payload_schema.clone()),
+            collection: resolved.collection.clone(),
+            has_filter: operations.iter().any(has_filter),
         },
         copied_payload_bytes: BTreeMap::new(),
     };

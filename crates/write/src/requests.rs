@@ -75,7 +75,7 @@ pub async fn write_points(
         let previous_id = resolved.collection.id;
         resolved = refresh_collection(&coordinator.reader, name, &resolved, error).await?;
         if previous_id != resolved.collection.id
-            || (refused_work.as_ref()).is_none_or(|work| work.has_outdated_filter(&resolved))
+            || (refused_work.as_ref()).is_none_or(|work| work.is_outdated(&resolved))
         {
             refused_work = None;
             release_memory_above(initial_bytes);

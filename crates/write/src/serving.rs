@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use liveshard_cluster::Cluster;
 use liveshard_model::{GlobalShardId, NodeId};
+use liveshard_replica::{ShardCommand, ShardReplica, is_schema_outdated};
 use liveshard_routing::{get_local_replica, may_be_replaced};
 use liveshard_runtime::Runtime;
 use liveshard_storage::StorageContext;
@@ -112,6 +113,13 @@ pub(crate) async fn propose_locally(
         true => reserve_write_space(server, &replica, &proposal.command).await?,
         false => None,
     };
+    // A recovered shard must not store the write in a column that it is about to remove.
+    if let Some(command) = find_missed_schema(&server.cluster, &replica) {
+        (replica
+            .get_group()
+            .propose_command(None, command.to_bytes()))
+        .await?;
+    }
     let output = replica
         .propose_command(
             proposal.request_id,
@@ -126,4 +134,11 @@ pub(crate) async fn propose_locally(
         return Err(ProposalFailure::NotOpen);
     }
     Ok(output)
+}
+
+fn find_missed_schema(cluster: &Cluster, replica: &ShardReplica) -> Option<ShardCommand> {
+    let map = cluster.load_map();
+    let collection = map.collections.get(&replica.get_key().collection_id)?;
+    is_schema_outdated(&replica.get_store().load_view(), collection, map.version)
+        .then(|| replica.plan_schema_change(collection, map.version))?
 }

@@ -1,9 +1,13 @@
 //! The planned steps of a client's write.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
-use liveshard_model::{PayloadSchema, ShardId};
+use liveshard_model::ShardId;
 use liveshard_routing::ResolvedCollection;
+use liveshard_shard_map::Collection;
 use liveshard_storage::ShardWrite;
 
 use crate::filtered::FilteredWrite;
@@ -17,8 +21,10 @@ pub(crate) struct PendingWork {
     /// The steps that each shard has not applied yet, in order.
     pub steps: BTreeMap<ShardId, VecDeque<Step>>,
     pub concurrent_shard_count: usize,
-    /// The payload schema that the request's filters are bound to, if it has any.
-    pub bound_schema: Option<PayloadSchema>,
+    /// The collection against which the request was validated.
+    pub collection: Arc<Collection>,
+    /// Filters are bound to the payload schema.
+    pub has_filter: bool,
 }
 
 /// Whether `work` is a single log entry.
@@ -36,8 +42,10 @@ impl PendingWork {
         })
     }
 
-    pub fn has_outdated_filter(&self, resolved: &ResolvedCollection) -> bool {
-        (self.bound_schema.as_ref())
-            .is_some_and(|schema| *schema != resolved.collection.config.payload_schema)
+    /// Whether the request must be validated and planned again for `resolved`.
+    pub fn is_outdated(&self, resolved: &ResolvedCollection) -> bool {
+        let (config, new_config) = (&self.collection.config, &resolved.collection.config);
+        config.vectors != new_config.vectors
+            || self.has_filter && config.payload_schema != new_config.payload_schema
     }
 }

@@ -29,6 +29,7 @@ mod link_failure;
 mod logging;
 mod points;
 mod random;
+mod vector_kinds;
 mod workload;
 
 pub use assertions::assert_error_contains;
@@ -39,4 +40,7 @@ pub use host::Host;
 pub use link_failure::LinkFailure;
 pub use points::{create_collection_request, create_point, create_write_request};
 pub use random::{RunSummary, run_random_faults};
+pub use vector_kinds::{
+    create_complete_query, create_name_change, create_stored_vector, list_vector_kinds,
+};
 pub use workload::{FIRST_STATIC_KEY, MUTABLE_KEYS, Workload, WorkloadStatistics};

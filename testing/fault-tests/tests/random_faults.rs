@@ -43,3 +43,10 @@ fn same_seed_gives_same_trace() {
 fn guarantees_hold_during_index_changes_and_restores() {
     run_seed_batch(40);
 }
+
+#[test]
+fn guarantees_hold_during_changes_of_vector_names() {
+    for seed in (2003..).step_by(5).take(SEEDS_PER_TEST as usize) {
+        run_random_faults(seed);
+    }
+}

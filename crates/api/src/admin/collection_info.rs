@@ -74,14 +74,9 @@ pub fn describe_ignored_consistency(
 }
 
 fn list_datatype_warnings(config: &CollectionConfig) -> Result<Vec<String>> {
-    let tunings = decode_tuning::<CollectionTuning>(&config.tuning)?.vectors;
-    let vectors = config.vectors.iter().filter(|(name, params)| {
-        let declared = tunings.get(*name).and_then(|tuning| tuning.datatype);
-        params.datatype == Datatype::Float32 && declared == Some(proto::Datatype::Float16.into())
-    });
-    Ok(vectors
-        .map(|(name, _)| describe_ignored_datatype(name))
-        .collect())
+    let tuning: CollectionTuning = decode_tuning(&config.tuning)?;
+    let names = (config.vectors.keys()).filter(|name| tuning.has_ignored_datatype(config, name));
+    Ok(names.map(|name| describe_ignored_datatype(name)).collect())
 }
 
 /// Returns the warning by which `migrate` recognizes the `float16` vectors of an earlier release.

@@ -191,7 +191,7 @@ fn convert_datatype(datatype: Option<i32>) -> Result<Datatype> {
 }
 
 /// The `datatype` describes Qdrant's index, and has no effect here.
-fn convert_sparse_config(config: &proto::SparseVectorParams) -> Result<SparseParams> {
+pub fn convert_sparse_config(config: &proto::SparseVectorParams) -> Result<SparseParams> {
     convert_datatype(config.index.and_then(|index| index.datatype))?;
     let modifier = config.modifier.unwrap_or_default();
     let modifier = proto::Modifier::try_from(modifier).map_err(|_| {
@@ -204,7 +204,7 @@ fn convert_sparse_config(config: &proto::SparseVectorParams) -> Result<SparsePar
     })
 }
 
-fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, VectorTuning)> {
+pub fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, VectorTuning)> {
     let comparator = config.multivector_config.map(|config| config.comparator);
     if let Some(comparator) =
         comparator.filter(|&value| value != proto::MultiVectorComparator::MaxSim as i32)

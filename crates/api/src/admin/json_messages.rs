@@ -71,6 +71,10 @@ map_messages! {
     proto::VectorParamsDiff {
         hnsw_config, quantization_config | "quantization", on_disk, memory in MEMORY,
     }
+    proto::DenseVectorCreationConfig {
+        size, distance in DISTANCE, multivector_config, datatype in DATATYPE,
+    }
+    proto::SparseVectorCreationConfig { modifier in MODIFIER, datatype in DATATYPE }
     proto::SparseVectorParams { index, modifier in MODIFIER }
     proto::SparseIndexConfig { full_scan_threshold, on_disk, datatype in DATATYPE, memory in MEMORY }
     proto::HnswConfigDiff {
@@ -115,6 +119,9 @@ map_messages! {
 }
 
 map_variants! {
+    proto::create_vector_name_request::VectorConfig {
+        DenseConfig as "dense", SparseConfig as "sparse",
+    }
     proto::quantization_config::Quantization {
         Scalar as "scalar", Product as "product", Binary as "binary", Turboquant as "turbo",
     }

@@ -13,3 +13,4 @@ mod json_messages;
 pub mod payload_indexes;
 pub mod shards;
 pub mod tuning;
+pub mod vector_names;

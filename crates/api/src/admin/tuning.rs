@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use liveshard_model::{Error, Result, TuningParams};
+use liveshard_model::{CollectionConfig, Datatype, Error, Result, TuningParams};
 use qdrant_client::qdrant as proto;
 use serde_json::Value;
 
@@ -37,6 +37,19 @@ pub struct CollectionTuning {
     pub rescoring_strategy: Option<i32>,
     /// The result of [`encode_metadata`].
     pub metadata: Metadata,
+}
+
+impl CollectionTuning {
+    /// Whether `vector_name` was declared as `float16` before cluster version 4.
+    pub fn has_ignored_datatype(&self, config: &CollectionConfig, vector_name: &str) -> bool {
+        let declared = self
+            .vectors
+            .get(vector_name)
+            .and_then(|tuning| tuning.datatype);
+        declared == Some(proto::Datatype::Float16.into())
+            && (config.vectors.get(vector_name))
+                .is_some_and(|params| params.datatype == Datatype::Float32)
+    }
 }
 
 #[derive(Default)]

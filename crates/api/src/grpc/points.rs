@@ -14,7 +14,7 @@ use super::{
     values::{decode_enum, decode_ids, decode_payload, decode_point},
 };
 use crate::{
-    admin::payload_indexes,
+    admin::{payload_indexes, vector_names},
     errors::{SHARD_KEYS, reject_feature, require_field},
     requests::{
         UpdateMode, build_payload_merge, build_payload_replacement, build_upsert, parse_paths,
@@ -206,6 +206,27 @@ pub async fn delete_index(
 ) -> Result<PointsOperationResponse> {
     service
         .set_payload_index(&request.collection_name, request.field_name.parse()?, None)
+        .await?;
+    Ok(build_response(None, request.wait))
+}
+
+pub async fn create_vector_name(
+    service: &dyn Service,
+    request: proto::CreateVectorNameRequest,
+) -> Result<PointsOperationResponse> {
+    let (name, config) = (
+        &request.collection_name,
+        require_field(request.vector_config, "vector_config")?,
+    );
+    vector_names::create_vector_name(service, name, request.vector_name, config).await?;
+    Ok(build_response(None, request.wait))
+}
+
+pub async fn delete_vector_name(
+    service: &dyn Service,
+    request: proto::DeleteVectorNameRequest,
+) -> Result<PointsOperationResponse> {
+    vector_names::delete_vector_name(service, &request.collection_name, request.vector_name)
         .await?;
     Ok(build_response(None, request.wait))
 }

@@ -18,10 +18,7 @@ use super::{
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE,
-    errors::{
-        DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, VECTOR_SCHEMA_CHANGES,
-        build_unsupported_error,
-    },
+    errors::{DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, build_unsupported_error},
     server::MAX_PUBLIC_BODY_BYTES,
 };
 
@@ -31,8 +28,6 @@ const UNSUPPORTED_METHODS: &[(&str, &str)] = &[
     ("Collections/CreateShardKey", SHARD_KEYS),
     ("Collections/DeleteShardKey", SHARD_KEYS),
     ("Collections/ListShardKeys", SHARD_KEYS),
-    ("Points/CreateVectorName", VECTOR_SCHEMA_CHANGES),
-    ("Points/DeleteVectorName", VECTOR_SCHEMA_CHANGES),
     ("Points/SearchMatrixPairs", DISTANCE_MATRICES),
     ("Points/SearchMatrixOffsets", DISTANCE_MATRICES),
     ("Snapshots/CreateFull", NODE_SNAPSHOTS),
@@ -85,6 +80,8 @@ pub fn build_router(service: &Arc<dyn Service>) -> Router {
         "Points/UpdateBatch" => points::apply_batch;
         "Points/CreateFieldIndex" => points::create_index;
         "Points/DeleteFieldIndex" => points::delete_index;
+        "Points/CreateVectorName" => points::create_vector_name;
+        "Points/DeleteVectorName" => points::delete_vector_name;
         "Points/Get" => reads::retrieve_points;
         "Points/Scroll" => reads::scroll_points;
         "Points/Count" => reads::count_points;

@@ -14,6 +14,7 @@ use crate::admin::{
     json_form::{JsonEnum, JsonForm},
     payload_indexes::{self, FIELD_TYPE},
     tuning::convert_metadata,
+    vector_names,
 };
 
 pub async fn list_collections(call: Call) -> Result<Value> {
@@ -139,6 +140,32 @@ pub fn build_index_request(
 
 pub async fn delete_index(call: Call) -> Result<UpdateResult> {
     set_index(&call, call.parse_path_param("field_name")?, None).await
+}
+
+pub async fn create_vector_name(mut call: Call) -> Result<UpdateResult> {
+    let (status, config) = (parse_update_status(&call)?, call.parse_message().await?);
+    let (name, vector_name) = (
+        call.get_collection_name(),
+        call.parse_path_param("vector_name")?,
+    );
+    vector_names::create_vector_name(&*call.service, name, vector_name, config).await?;
+    Ok(UpdateResult {
+        operation_id: None,
+        status,
+    })
+}
+
+pub async fn delete_vector_name(call: Call) -> Result<UpdateResult> {
+    let status = parse_update_status(&call)?;
+    let (name, vector_name) = (
+        call.get_collection_name(),
+        call.parse_path_param("vector_name")?,
+    );
+    vector_names::delete_vector_name(&*call.service, name, vector_name).await?;
+    Ok(UpdateResult {
+        operation_id: None,
+        status,
+    })
 }
 
 pub async fn list_aliases(call: Call) -> Result<impl Serialize> {

@@ -24,10 +24,7 @@ use super::{
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE, Server,
-    errors::{
-        DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, VECTOR_SCHEMA_CHANGES,
-        build_unsupported_error,
-    },
+    errors::{DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, build_unsupported_error},
     server::LIVENESS_TEXT,
 };
 
@@ -41,7 +38,6 @@ const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ("/cluster/telemetry", "telemetry"),
     ("/cluster/recover", "manual consensus recovery"),
     ("/collections/{name}/optimizations", "optimization reports"),
-    ("/collections/{name}/vectors", VECTOR_SCHEMA_CHANGES),
     (
         "/collections/{name}/points/search/matrix",
         DISTANCE_MATRICES,
@@ -94,6 +90,8 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         GET "/collections/{name}/exists" => collections::check_existence;
         PUT "/collections/{name}/index" => collections::create_index;
         DELETE "/collections/{name}/index/{field_name}" => collections::delete_index;
+        PUT "/collections/{name}/vectors/{vector_name}" => collections::create_vector_name;
+        DELETE "/collections/{name}/vectors/{vector_name}" => collections::delete_vector_name;
         GET "/aliases" => collections::list_aliases;
         GET "/collections/{name}/aliases" => collections::list_collection_aliases;
         // A literal `/collections/aliases` route would shadow a collection named `aliases`.

@@ -14,6 +14,7 @@ pub const STORED_PAYLOAD: &str = r#"{"z":2.0,"a":9223372036854775807}"#;
 pub enum Call {
     Read,
     Configure,
+    ChangeVectorName(VectorNameChange),
     SetIndex(JsonPath, Option<FieldSchema>),
     UpdateAliases(Vec<AliasOperation>),
     Write(WriteRequest),
@@ -188,6 +189,11 @@ impl Service for RecordingService {
             map_version: None,
         };
         names.iter().map(|name| (name.clone(), binding)).collect()
+    }
+
+    async fn change_vector_name(&self, name: &str, change: VectorNameChange) -> Result<()> {
+        self.record_collection_call(name, Call::ChangeVectorName(change))
+            .await
     }
 
     async fn list_aliases(&self) -> Result<Vec<Alias>> {

@@ -36,6 +36,11 @@ fn create_points() -> Vec<PointWrite> {
 
 #[test]
 fn commands_have_their_golden_bytes() {
+    let params = VectorParams {
+        datatype: Datatype::Float16,
+        is_multi: true,
+        ..VectorParams::from_dense(3, Distance::Dot)
+    };
     assert_golden_variants([
         ShardCommand::Write {
             map_version: MapVersion(1),
@@ -51,6 +56,11 @@ fn commands_have_their_golden_bytes() {
         ShardCommand::ChangeSnapshotHashes(Tagged(SnapshotHashChange::Insert {
             name: "name".into(),
             manifest_hash: ContentHash([0xab; 32]),
+        })),
+        ShardCommand::SetSchema(Tagged(ShardSchema {
+            version: MapVersion(7),
+            vectors: [("a".into(), params)].into(),
+            added_versions: [("a".into(), MapVersion(6))].into(),
         })),
     ]);
     let names = ["name".into()].into();

@@ -95,6 +95,7 @@ pub fn create_collection(
         created_version: map.version,
         config: config.clone(),
         codebooks: Default::default(),
+        vector_changes: None,
     };
     map.collections.insert(id, Arc::new(collection));
     map.collection_names.insert(name.to_owned(), id);
@@ -157,9 +158,18 @@ pub fn raise_minimum_map_version(map: &mut ShardMap, id: CollectionId, version: 
 pub fn set_codebook(
     collection: &mut Collection,
     vector_name: &VectorName,
+    added_version: MapVersion,
     expected_hash: Option<ContentHash>,
     codebook: CodebookInfo,
 ) -> Result<()> {
+    if collection.vector_changes.is_some()
+        && collection.find_added_version(vector_name) != Some(added_version)
+    {
+        return Err(Error::NotFound(format!(
+            "Vector `{vector_name}` of collection `{}` was removed during its training",
+            collection.name
+        )));
+    }
     let previous = collection.codebooks.insert(vector_name.clone(), codebook);
     let actual_hash = previous.map(|codebook| codebook.hash);
     if actual_hash != expected_hash {

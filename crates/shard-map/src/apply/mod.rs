@@ -13,16 +13,18 @@ mod size_limits;
 mod snapshots;
 mod transfers;
 mod upgrade;
+mod vector_names;
 
 use std::sync::Arc;
 
-use liveshard_model::{CollectionId, GlobalShardId, NodeId, Result};
+use liveshard_model::{CollectionId, GlobalShardId, MapVersion, NodeId, Result, Tagged};
 
 pub use guards::WorkingReplicas;
 pub use migrations::MigrationCommand;
 pub use recovery::{create_recovered_map, spans_recovery};
 pub use restrictions::RestrictionRecord;
 pub use size_limits::{check_size_limits, count_serialized_bytes};
+pub use vector_names::{VectorAction, VectorCommand};
 
 pub(crate) use self::{
     collections::check_config, names::compute_aliases, transfers::check_request,
@@ -102,6 +104,9 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         Command::Migration(collection_id, command) => {
             migrations::apply_migration_command(map, *collection_id, command)
         }
+        Command::Vector(collection_id, Tagged(command)) => {
+            vector_names::apply_vector_command(map, *collection_id, command)
+        }
         Command::SetCodebook {
             collection_id,
             vector_name,
@@ -109,7 +114,13 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             codebook,
         } => {
             let collection = edit_collection(map, *collection_id)?;
-            collections::set_codebook(collection, vector_name, *expected_hash, *codebook)
+            collections::set_codebook(
+                collection,
+                vector_name,
+                MapVersion::default(),
+                *expected_hash,
+                *codebook,
+            )
         }
         Command::BeginRebind { names } => names::begin_rebind(map, names),
         Command::AbortRebind { rebind_version } => {

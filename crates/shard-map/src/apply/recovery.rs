@@ -203,6 +203,7 @@ pub(super) fn recover_shard(
         request.global_shard_id == global_shard_id
     });
     map.record_shard_recovery(global_shard_id);
+    super::vector_names::cancel_pending_names(map, global_shard_id.collection_id)?;
     match source {
         RecoverySource::Survivors(replicas) => decide_voters(map, global_shard_id, replicas, None)?,
         RecoverySource::Empty(node_id) => {

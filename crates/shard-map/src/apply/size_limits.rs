@@ -8,7 +8,10 @@ use liveshard_model::{
 use postcard::experimental::serialized_size;
 use serde::Serialize;
 
-use crate::{Command, MigrationCommand, ShardMap, SnapshotCommand, apply_command};
+use crate::{
+    Command, MigrationCommand, ShardMap, SnapshotCommand, VectorAction, VectorCommand,
+    apply_command,
+};
 
 /// Fails if the result of `command` on `map` exceeds a limit. Only `Command::Guarded` enforces the
 /// limits among concurrent commands.
@@ -36,6 +39,13 @@ fn get_map_limit(command: &Command) -> Option<Limit> {
             | MigrationCommand::SetPayloadIndex {
                 schema: Some(_), ..
             },
+        )
+        | Command::Vector(
+            _,
+            Tagged(VectorCommand {
+                action: VectorAction::Prepare(_),
+                ..
+            }),
         )
         | Command::UpdateAliases { .. }
         | Command::Snapshot(SnapshotCommand::PublishSnapshot { .. }) => {

@@ -10,6 +10,7 @@ use liveshard_model::{
 use super::{
     collections::{add_payload_index, create_collection, update_collection},
     edit_collection, edit_shard, remove_entries,
+    vector_names::cancel_pending_names,
 };
 use crate::{
     CodebookInfo, FileLocation, FinishedRestore, Restore, ShardMap, Snapshot, SnapshotCommand,
@@ -137,6 +138,7 @@ fn begin_restore(
         require_snapshot(map, id)?;
     }
     map.check_migration_token(collection_id, None)?;
+    cancel_pending_names(map, collection_id)?;
     let (id, collection) = (map.version, map.require_collection(collection_id)?);
     let scope = SnapshotScope {
         collection_name: collection.name.clone(),

@@ -39,7 +39,9 @@ define_format!(Collection {
         shards: Vec<Arc<Shard>>,
         codebooks: BTreeMap<VectorName, CodebookInfo>,
     }
-    tagged {}
+    tagged {
+        vector_changes: Option<crate::VectorChanges>,
+    }
 });
 
 define_format!(Shard {

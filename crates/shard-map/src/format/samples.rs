@@ -202,6 +202,7 @@ pub fn create_map(cluster_version: ClusterVersion) -> ShardMap {
             .map(create_shard)
             .collect(),
         codebooks: [("a".into(), CODEBOOK)].into(),
+        vector_changes: None,
     };
     map.collections = OrdMap::unit(COLLECTION_ID, collection.into());
     map.collection_names = OrdMap::unit("name".into(), COLLECTION_ID);

@@ -77,6 +77,48 @@ fn commands_have_their_golden_bytes() {
 }
 
 #[test]
+fn vector_commands_and_their_result_have_their_golden_bytes() {
+    let map = create_map(ClusterVersion::V4);
+    let collection = map.collections.values().next().unwrap().clone();
+    let (added_version, tuning_patch) = (map.version, collection.config.tuning.clone());
+    let actions = [
+        VectorAction::Prepare(VectorParams::from_dense(3, Distance::Dot)),
+        VectorAction::Publish {
+            added_version,
+            tuning_patch: tuning_patch.clone(),
+        },
+        VectorAction::SetCodebook {
+            added_version,
+            expected_hash: None,
+            codebook: collection.codebooks["a"],
+        },
+        VectorAction::Remove { tuning_patch },
+    ];
+    let commands = actions.map(|action| {
+        let vector_name = "b".into();
+        Command::Vector(
+            collection.id,
+            Tagged(VectorCommand {
+                vector_name,
+                action,
+            }),
+        )
+    });
+    assert_golden_bytes("vector_commands", commands);
+    let changes = VectorChanges {
+        founding_vectors: collection.config.vectors.clone(),
+        shard_schema: ShardSchema::default(),
+        addition_count: 1,
+    };
+    let collection = Collection {
+        vector_changes: Some(changes),
+        shards: Vec::new(),
+        ..Collection::clone(&collection)
+    };
+    assert_golden_bytes("collection_with_vector_changes", Tagged(collection));
+}
+
+#[test]
 fn tagged_commands_decode() {
     let commands = list_extensible_commands()
         .into_iter()

@@ -15,6 +15,7 @@ use serde::Serialize;
 
 use super::{
     Manifest,
+    manifest::ColumnEntry,
     row_table::{POINT_FORMAT, PointFile, TableKey},
     validation::check_invariant,
 };
@@ -96,7 +97,7 @@ impl CheckpointReader {
         // A point whose deletion was lost, and whose vector was then updated, looks like a new one.
         let may_have_deletions =
             earlier.manifest.point_count < earlier_sequences[PAYLOAD_LOG_NUMBER];
-        if self.manifest.schema != earlier.manifest.schema
+        if self.manifest.list_columns() != earlier.manifest.list_columns()
             || (may_have_deletions && self.manifest.point_count != earlier.manifest.point_count)
             || (next_sequences.iter().zip(&earlier_sequences)).any(|(own, other)| own < other)
         {
@@ -185,13 +186,13 @@ impl CheckpointReader {
         mut value: T,
         add_point: impl Fn(&mut T, PointEntry) + Send + Sync + 'static,
     ) -> Result<T> {
-        let (add_point, column_count) = (Arc::new(add_point), self.manifest.schema.len());
+        let add_point = Arc::new(add_point);
         let files = self.manifest.row_tables.get(&TableKey::Points);
         for (hash, obsolete_rows) in files.cloned().unwrap_or_default() {
             let content = (self.read_suffix)(self.manifest.find_file(hash)?, 0).await?;
-            let add_point = add_point.clone();
+            let (add_point, columns) = (add_point.clone(), self.manifest.list_columns());
             let add_file = move || {
-                for point in decode_points(&content, &obsolete_rows, column_count)? {
+                for point in decode_points(&content, &obsolete_rows, &columns)? {
                     add_point(&mut value, point);
                 }
                 Ok::<_, std::io::Error>(value)
@@ -220,13 +221,17 @@ fn has_point_contents(digest: &Digest, earlier_digest: &Digest, id: &PointId) ->
 fn decode_points(
     content: &Bytes,
     obsolete_rows: &RoaringBitmap,
-    column_count: usize,
+    entries: &[ColumnEntry],
 ) -> std::io::Result<impl Iterator<Item = PointEntry>> {
-    let file: PointFile = POINT_FORMAT.decode_value(content)?;
+    let mut file: PointFile = POINT_FORMAT.decode_value(content)?;
     check_invariant(
-        file.vectors.len() == column_count,
-        "vector rows for each column",
+        file.vectors.len() <= entries.len(),
+        "a column for all vector rows",
     )?;
+    file.vectors.resize(entries.len(), Vec::new());
+    for (vectors, entry) in file.vectors.iter_mut().zip(entries) {
+        vectors.retain(|_| entry.name.is_some());
+    }
     let columns = Vec::from_iter(file.vectors.into_iter().map(BTreeMap::from_iter));
     let points = (file.points.into_iter()).filter(|(row, ..)| !obsolete_rows.contains(*row));
     Ok(points.map(move |(row, id, version, payload_sequence)| {

@@ -287,11 +287,14 @@ fn create_empty_view(manifest: &Manifest) -> View {
         points: Default::default(),
         payloads: RecordLog::default(),
         field_indexes: Vec::new(),
-        columns: manifest
-            .schema
-            .iter()
-            .map(|(name, params)| Arc::new(VectorColumn::new(name, *params)))
+        columns: (manifest.list_columns().into_iter())
+            .map(|entry| match entry.name {
+                Some(name) => VectorColumn::new(&name, entry.params),
+                None => VectorColumn::from_removed(entry.params),
+            })
+            .map(Arc::new)
             .collect(),
+        schema_version: manifest.schema_version,
         targets: Arc::default(),
         log_index: manifest.log_index,
         lacks_term_memory: false,
@@ -363,11 +366,15 @@ fn load_point_file(
         "distinct rows",
     )?;
     (view.payloads.sequences).set_values(points.map(|&(row, .., sequence)| (row, sequence)));
+    // A file lacks the columns that were added after it.
     check_invariant(
-        file.vectors.len() == view.columns.len(),
-        "vector rows for each column",
+        file.vectors.len() <= view.columns.len(),
+        "a column for all vector rows",
     )?;
     for (column_index, mut vectors) in file.vectors.into_iter().enumerate() {
+        if view.columns[column_index].is_removed {
+            continue;
+        }
         vectors.retain(|(row, _)| !obsolete_rows.contains(*row));
         let vector_rows = vectors.iter().map(|&(row, _)| row);
         check_invariant(

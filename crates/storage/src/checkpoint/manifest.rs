@@ -7,7 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use liveshard_model::{
-    ContentHash, Error, FieldType, JsonPath, Result, VectorSchema,
+    ContentHash, Error, FieldType, JsonPath, MapVersion, Result, VectorName, VectorParams,
+    VectorSchema,
     format::{TAGGED_FILE_VERSION, define_format},
 };
 use liveshard_runtime::FileFormat;
@@ -38,6 +39,18 @@ pub struct Manifest {
     pub(super) logs: Vec<LogEntry>,
     /// Each file with the rows of it that have since been changed or removed.
     pub(super) row_tables: BTreeMap<TableKey, Vec<(ContentHash, RoaringBitmap)>>,
+    /// Since cluster version 4. Empty if the columns are those of `schema`, in its order.
+    pub(super) columns: Vec<ColumnEntry>,
+    /// Since cluster version 4. See `View::get_schema_version`.
+    pub(super) schema_version: MapVersion,
+}
+
+/// It is stored by name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct ColumnEntry {
+    /// `None` for a removed column, whose rows in point files are ignored.
+    pub name: Option<VectorName>,
+    pub params: VectorParams,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -71,7 +84,10 @@ define_format!(Manifest {
         logs: Vec<LogEntry>,
         row_tables: BTreeMap<TableKey, Vec<(ContentHash, RoaringBitmap)>>,
     }
-    tagged {}
+    tagged {
+        columns: Vec<ColumnEntry>,
+        schema_version: MapVersion,
+    }
 });
 
 define_format!(LogEntry {
@@ -98,6 +114,8 @@ impl Manifest {
             indexed_fields: BTreeMap::new(),
             logs: vec![LogEntry::default(); schema.len() + 1],
             row_tables: BTreeMap::new(),
+            columns: Vec::new(),
+            schema_version: MapVersion::default(),
         }
     }
 
@@ -120,6 +138,51 @@ impl Manifest {
             replication_state,
             ..self
         }
+    }
+
+    /// Returns the same points with only `vectors`, as those of a collection at its `schema_version`.
+    pub fn into_schema(mut self, vectors: &VectorSchema, schema_version: MapVersion) -> Self {
+        let (mut columns, mut keys) = (self.list_columns(), BTreeSet::new());
+        for (index, column) in columns.iter_mut().enumerate() {
+            if let Some(name) = column.name.take_if(|name| !vectors.contains_key(name)) {
+                self.schema.remove(&name);
+                self.logs[index + 1] = LogEntry::default();
+                let tables = self.row_tables.keys();
+                keys.extend(
+                    tables
+                        .filter(|key| key.get_column_index() == Some(index))
+                        .cloned(),
+                );
+            }
+        }
+        if columns != self.list_columns() {
+            self.columns = columns;
+            self.remove_index_tables(&keys);
+        }
+        Self {
+            schema_version,
+            ..self
+        }
+    }
+
+    /// Whether the columns include all of `vectors`. During a change of its vector names, a shard also
+    /// has columns that clients do not see.
+    pub fn has_vectors(&self, vectors: &VectorSchema) -> bool {
+        vectors
+            .iter()
+            .all(|(name, params)| self.schema.get(name) == Some(params))
+    }
+
+    /// In the order of their indexes.
+    pub(super) fn list_columns(&self) -> Vec<ColumnEntry> {
+        if !self.columns.is_empty() {
+            return self.columns.clone();
+        }
+        let create_entry = |(name, &params): (&VectorName, _)| ColumnEntry {
+            name: Some(name.clone()),
+            params,
+        };
+        self.schema.iter().map(create_entry).collect()
     }
 
     /// Also removes the files that nothing else references. `keys` must not have `TableKey::Points`.
@@ -220,6 +283,8 @@ mod tests {
             codebooks: vec![codebook],
             indexed_fields: [(path, FieldType::Geo)].into(),
             logs: vec![log, LogEntry::default()],
+            columns: Vec::new(),
+            schema_version: MapVersion::default(),
         }
     }
 

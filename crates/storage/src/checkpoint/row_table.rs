@@ -187,6 +187,15 @@ fn count_merged_files(row_counts: &[u64], new_row_count: u64, max_file_rows: u64
 }
 
 impl TableKey {
+    pub fn get_column_index(&self) -> Option<usize> {
+        match *self {
+            Self::Postings { column_index, .. } | Self::SparsePostings { column_index } => {
+                Some(column_index)
+            }
+            Self::Points | Self::Field(_) => None,
+        }
+    }
+
     /// Whether the table may omit rows, which are then loaded as unindexed.
     pub fn is_vector_index(&self) -> bool {
         matches!(self, Self::Postings { .. } | Self::SparsePostings { .. })

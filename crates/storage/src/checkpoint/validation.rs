@@ -28,7 +28,20 @@ pub(super) fn check_invariant(is_satisfied: bool, expectation: &str) -> io::Resu
 }
 
 pub(super) fn validate_manifest(manifest: &Manifest) -> io::Result<()> {
-    let column_count = manifest.schema.len();
+    let columns = manifest.list_columns();
+    let column_count = columns.len();
+    let mut named_columns = Vec::from_iter(
+        (columns.iter()).filter_map(|column| Some((column.name.as_ref()?, &column.params))),
+    );
+    named_columns.sort_by_key(|(name, _)| *name);
+    check_invariant(
+        named_columns.into_iter().eq(&manifest.schema),
+        "one column per vector of the schema",
+    )?;
+    check_invariant(
+        (manifest.columns.iter()).all(|column| column.params.validate_for_name("").is_ok()),
+        "valid parameters for each column",
+    )?;
     check_invariant(manifest.log_index < MAX_COUNTER, "a log index below 2^62")?;
     check_invariant(
         manifest.logs.len() == column_count + 1,
@@ -46,8 +59,9 @@ pub(super) fn validate_manifest(manifest: &Manifest) -> io::Result<()> {
     )?;
     let has_column = |key: &TableKey| match key {
         TableKey::Postings { column_index, .. } => *column_index < column_count,
-        TableKey::SparsePostings { column_index } => (manifest.schema.values().nth(*column_index))
-            .is_some_and(|params| params.sparse.is_some()),
+        TableKey::SparsePostings { column_index } => {
+            (columns.get(*column_index)).is_some_and(|column| column.params.sparse.is_some())
+        }
         _ => true,
     };
     check_invariant(

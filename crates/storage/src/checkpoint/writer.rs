@@ -12,12 +12,13 @@ use roaring::RoaringBitmap;
 
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
-    manifest::{ExtentContent, LogEntry},
+    manifest::{ColumnEntry, ExtentContent, LogEntry},
     omitted_tables::collect_omitted_tables,
     queue::{CheckpointRequest, RowChanges},
     row_table::{PlannedFile, RowFile, RowTables, TableKey, plan_tables},
 };
 use crate::{
+    View,
     maintenance::wait_before_retry,
     records::{LayoutSnapshot, RecordLog},
     replica::Replica,
@@ -254,9 +255,10 @@ fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Ch
         log_index: request.log_index,
         replication_state: request.replication_state.clone(),
         point_count: view.get_live_rows().len() as u64,
+        columns: describe_columns(view),
+        schema_version: view.schema_version,
         schema: view
-            .columns
-            .iter()
+            .iterate_vector_columns()
             .map(|column| (column.get_name().into(), column.get_params()))
             .collect(),
         files: files
@@ -290,6 +292,20 @@ fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Ch
         row_tables,
         omitted_tables: Default::default(),
     }
+}
+
+/// A replica whose columns have never changed keeps the format of release 0.3.0.
+fn describe_columns(view: &View) -> Vec<ColumnEntry> {
+    let is_founding_order = view.columns.iter().all(|column| !column.is_removed)
+        && view.columns.is_sorted_by_key(|column| column.get_name());
+    if is_founding_order {
+        return Vec::new();
+    }
+    let entries = view.columns.iter().map(|column| ColumnEntry {
+        name: (!column.is_removed).then(|| column.get_name().into()),
+        params: column.get_params(),
+    });
+    entries.collect()
 }
 
 fn describe_log(log: &RecordLog, layout: &LayoutSnapshot) -> LogEntry {

@@ -134,6 +134,9 @@ async fn run_next_step(
     runtime.pass_failpoint("storage.index_sparse_vectors").await;
     let install_segment = move |state: &mut State| {
         let removed_rows = (state.removed_sparse_rows.take()).expect("the step records removals");
+        if state.view.columns[column_index].is_removed {
+            return;
+        }
         state.checkpoints.changes.vector_rows.extend(&new_rows);
         state.checkpoints.add_unsaved_bytes(new_bytes, false);
         let column = state.get_view_mut().get_column_mut(column_index);

@@ -30,10 +30,10 @@ fn find_indexable_columns(
     let columns = view.iterate_stale_columns();
     columns
         .filter_map(|(column_index, hash)| {
-            Some((
-                column_index,
-                context.get_codebook_store().get_codebook(hash)?,
-            ))
+            let codebook = context.get_codebook_store().get_codebook(hash)?;
+            // The map and the log can have different vectors of one name.
+            let params = view.columns[column_index].get_params();
+            (codebook.get_codebook().get_params() == params).then_some((column_index, codebook))
         })
         .collect()
 }

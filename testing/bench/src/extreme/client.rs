@@ -123,11 +123,9 @@ impl ExtremeClient {
             Ok(envelope["result"].take())
         };
         send_request(Method::DELETE, "", Value::Null).await?;
-        let config = json!({
-            "vectors": {"size": dataset.get_dimension(), "distance": "Cosine"},
-            "shard_number": self.nodes.len(),
-            "replication_factor": (self.nodes.len() - 1).clamp(1, 3),
-        });
+        let mut config = dataset.build_config();
+        config["shard_number"] = self.nodes.len().into();
+        config["replication_factor"] = (self.nodes.len() - 1).clamp(1, 3).into();
         send_request(Method::PUT, "", config).await?;
         for (name, schema) in dataset.list_indexes() {
             send_request(

@@ -40,6 +40,12 @@ pub enum RequestKind {
     ArrayFilter,
     ArrayProjection,
     GrpcArrays,
+    KindScrolls,
+    GrpcKindScrolls,
+    MaxSimBatch,
+    MaxSimExamples,
+    MaxSimMmr,
+    SparseBatch,
     // The remaining kinds are writes.
     SetPayload,
     SetUnrelatedKey,
@@ -53,6 +59,10 @@ pub enum RequestKind {
     GrpcGzipUpsert,
     UpdateVectors,
     OperationBatch,
+    UpsertKinds,
+    RewriteKinds,
+    RemoveVectorName,
+    AddVectorName,
 }
 
 type GrpcClient = PointsClient<Channel>;
@@ -120,6 +130,7 @@ impl RequestKind {
         };
         let copy_count = match self {
             Self::Scrolls | Self::GzipScrolls | Self::GrpcScrolls | Self::UnreadScrolls => 32,
+            Self::KindScrolls | Self::GrpcKindScrolls => 16,
             Self::SmallScrolls => 500,
             Self::ExpiringGrpcCalls => 3_000,
             _ => 1,
@@ -253,6 +264,43 @@ impl RequestKind {
                 Arrays,
                 build_scroll(json!({"limit": scale_size(40), "with_payload": ["values"]})),
             ),
+            Self::KindScrolls => (
+                Kinds,
+                build_scroll(json!({"limit": scale_size(400), "with_vector": true})),
+            ),
+            Self::GrpcKindScrolls => build_grpc_scroll(Kinds, scale_size(400)),
+            Self::MaxSimBatch => (
+                Kinds,
+                build_batch(
+                    long_batch_path,
+                    1_000,
+                    json!({"query": 1, "using": "tokens"}),
+                ),
+            ),
+            Self::MaxSimExamples => {
+                let query =
+                    json!({"recommend": {"positive": list_ids(300), "strategy": "best_score"}});
+                (
+                    Kinds,
+                    build_post(
+                        "/points/query?timeout=10",
+                        json!({"query": query, "using": "tokens"}),
+                    ),
+                )
+            }
+            Self::MaxSimMmr => {
+                let query = json!({"nearest": 1, "mmr": {"candidates_limit": scale_size(400)}});
+                let body = json!({"query": query, "using": "tokens", "limit": 200});
+                (Kinds, build_post("/points/query?timeout=10", body))
+            }
+            Self::SparseBatch => (
+                Kinds,
+                build_batch(
+                    long_batch_path,
+                    3_000,
+                    json!({"query": 1, "using": "terms"}),
+                ),
+            ),
             Self::GrpcArrays => build_grpc_scroll(Arrays, scale_size(40)),
             _ => unreachable!("{self:?} is a write"),
         }
@@ -329,6 +377,20 @@ impl RequestKind {
                 Narrow,
                 build_put("/points/vectors", build_points(Empty, 200_000)),
             ),
+            Self::UpsertKinds => (Kinds, build_put("/points", build_points(Kinds, 80))),
+            // Each point takes a new row, with a copy of its other vectors.
+            Self::RewriteKinds => {
+                let body = json!({"points": list_ids(400), "vector": ["half"]});
+                (Kinds, build_post("/points/vectors/delete", body))
+            }
+            Self::RemoveVectorName => (
+                Kinds,
+                Message::Rest(Method::DELETE, "/vectors/tokens", Bytes::new()),
+            ),
+            Self::AddVectorName => {
+                let body = json!({"dense": {"size": 65_536, "distance": "Dot"}});
+                (Narrow, build_put("/vectors/added", body))
+            }
             Self::OperationBatch => {
                 let operations =
                     (0..scale_size(100_000)).map(|id| json!({"clear_payload": {"points": [id]}}));

@@ -17,6 +17,7 @@ mod snapshots;
 mod stalls;
 mod supervisor;
 mod unmounted_disks;
+mod vector_names;
 
 use std::{
     cell::RefCell,
@@ -41,6 +42,7 @@ const COLLECTION_NAME: &str = "products";
 const TRAINED_POINT_COUNT: u64 = 2048;
 /// Lower seeds belong to fixed tests, which keep their workload.
 const FIRST_FENCE_CHECK_SEED: u64 = 1000;
+const FIRST_VECTOR_CHECK_SEED: u64 = 2000;
 /// The steps of a transfer that can take minutes.
 const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
     "transfer.create_checkpoint",
@@ -83,6 +85,7 @@ struct Scenario {
     trains_codebook: bool,
     changes_indexes: bool,
     writes_during_restores: bool,
+    changes_vector_names: bool,
 }
 
 impl Scenario {
@@ -108,6 +111,7 @@ impl Scenario {
             trains_codebook: simulation.generate_bool(0.05),
             changes_indexes: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 1,
             writes_during_restores: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 2,
+            changes_vector_names: seed >= FIRST_VECTOR_CHECK_SEED && seed % 5 == 3,
         }
     }
 }
@@ -254,7 +258,11 @@ impl Run {
             self.check_alias_swaps(),
             self.check_recreated_collection(),
             self.check_snapshots(),
-            self.check_index_changes(),
+            // Another branch of `join!` would change the polling order, and so the runs of all seeds.
+            async {
+                self.check_index_changes().await;
+                self.check_vector_names().await;
+            },
             self.check_restore_writes(),
             load_training_points,
         );

@@ -20,4 +20,5 @@ mod size_limits;
 mod snapshots;
 mod sparse_vectors;
 mod store_faults;
+mod vector_names;
 mod waits;
