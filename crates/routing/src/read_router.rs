@@ -19,8 +19,13 @@ const PENALTY_FACTOR: u32 = 4;
 const MIN_PENALTY_DURATION: Duration = Duration::from_millis(20);
 const MAX_PENALTY_DURATION: Duration = Duration::from_millis(250);
 /// The flush interval as a multiple of the mean latency, so that frames grow as a cluster saturates.
-/// The latency includes half an interval, so a factor of 2 or more would diverge.
-const FLUSH_INTERVAL_FACTOR: f64 = 1.5;
+/// The latency includes the wait for a flush and the scans of a frame, which both grow with the
+/// interval. From a factor of about 1, it diverges.
+const FLUSH_INTERVAL_FACTOR: f64 = 0.6;
+/// A coordinator with many reads in flight fills its frames quickly, so it flushes less often: each
+/// adds this much to its shortest interval, up to `MAX_FILL_INTERVAL`.
+const FILL_INTERVAL_PER_READ: Duration = Duration::from_millis(1);
+const MAX_FILL_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(25);
 /// A local read needs no round trip, so it is chosen unless it has this many more pending reads.
@@ -96,17 +101,26 @@ impl ReadRouter {
         (node_count / config.replication_factor as usize).min(config.shard_count as usize)
     }
 
+    pub fn has_wide_reads(&self, config: &CollectionConfig) -> bool {
+        self.estimate_node_count(config) >= WIDE_READ_NODE_COUNT
+    }
+
     /// Returns `None` if reads of a collection with `config` contact too few nodes to be batched.
     pub fn get_frame_budget(&self, config: &CollectionConfig) -> Option<FrameBudget> {
-        let node_count = self.estimate_node_count(config);
-        (node_count >= WIDE_READ_NODE_COUNT).then(|| FrameBudget {
-            flush_interval: (self
-                .state
-                .lock()
-                .mean_latency
-                .mul_f64(FLUSH_INTERVAL_FACTOR))
-            .clamp(MIN_FLUSH_INTERVAL, MAX_FLUSH_INTERVAL),
-            peer_count: node_count as u32,
+        self.has_wide_reads(config).then(|| {
+            let (peer_count, state) = (self.estimate_node_count(config) as u32, self.state.lock());
+            let part_count: u32 = state
+                .loads
+                .values()
+                .map(|load| load.pending_read_count)
+                .sum();
+            let fill_interval = FILL_INTERVAL_PER_READ * part_count / peer_count;
+            let min_interval = fill_interval.clamp(MIN_FLUSH_INTERVAL, MAX_FILL_INTERVAL);
+            let interval = state.mean_latency.mul_f64(FLUSH_INTERVAL_FACTOR);
+            FrameBudget {
+                flush_interval: interval.clamp(min_interval, MAX_FLUSH_INTERVAL),
+                peer_count,
+            }
         })
     }
 
@@ -122,7 +136,7 @@ impl ReadRouter {
         is_short: bool,
         is_excluded: impl Fn(NodeId, ShardId) -> bool,
     ) -> Result<Vec<Assignment>, ShardId> {
-        let is_wide = self.estimate_node_count(&collection.config) >= WIDE_READ_NODE_COUNT;
+        let is_wide = self.has_wide_reads(&collection.config);
         let policy = match (is_wide, is_short) {
             (false, _) => Policy::LeastPending,
             (true, false) => Policy::Random,
@@ -226,16 +240,22 @@ impl ReadRouter {
 
     /// Records a successful attempt of a hedged operation.
     pub fn record_latency(&self, node_id: NodeId, latency: Duration) {
-        let max_hedge_count =
-            MIN_HEDGE_BURST.max(HEDGE_BURST_PER_PEER * self.transport.get_peer_count() as u32);
+        self.add_hedge_token();
         let mut state = self.state.lock();
         state.mean_latency = (state.mean_latency * (LATENCY_WINDOW_READ_COUNT - 1) + latency)
             / LATENCY_WINDOW_READ_COUNT;
-        state.hedge_tokens = (max_hedge_count * HEDGE_COST_TOKENS).min(state.hedge_tokens + 1);
         if !state.mean_latency.is_zero() {
             let ratio = latency.div_duration_f64(state.mean_latency);
             state.covers.record_latency_ratio(node_id, ratio);
         }
+    }
+
+    /// Records a completed call that could have been hedged.
+    pub fn add_hedge_token(&self) {
+        let max_hedge_count =
+            MIN_HEDGE_BURST.max(HEDGE_BURST_PER_PEER * self.transport.get_peer_count() as u32);
+        let tokens = &mut self.state.lock().hedge_tokens;
+        *tokens = (max_hedge_count * HEDGE_COST_TOKENS).min(*tokens + 1);
     }
 
     pub fn get_hedge_delay(&self) -> Duration {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::send_queue::FrameSender;
 
-/// A call that occupies the thread for longer in one poll leaves its batch.
+/// An unfinished call that occupies the thread for longer in one poll leaves its batch.
 const MAX_POLL_DURATION: Duration = Duration::from_nanos(MAX_INLINE_COST_NS as u64);
 /// A batch yields to other tasks after it has run for this long.
 const TIME_SLICE: Duration = Duration::from_micros(1500);
@@ -59,6 +59,8 @@ pub(crate) struct BatchExecutor {
     pub sender: FrameSender,
     /// From this time on, a response waits for no call that is blocked.
     pub response_deadline: Instant,
+    /// A task that has run for longer leaves its remaining calls to two others.
+    pub max_run_time: Duration,
 }
 
 impl BatchExecutor {
@@ -75,6 +77,7 @@ impl BatchExecutor {
         let mut calls =
             FuturesUnordered::from_iter(calls.into_iter().map(|call| TimedCall(Some(call))));
         let (mut responses, mut run_time) = (Vec::new(), Duration::ZERO);
+        let mut total_run_time = Duration::ZERO;
         while !calls.is_empty() {
             if run_time > TIME_SLICE {
                 run_time = Duration::ZERO;
@@ -92,7 +95,8 @@ impl BatchExecutor {
                 Some(CallOutcome::Finished(frame, duration)) => {
                     self.add_response(&mut responses, frame);
                     run_time += duration;
-                    if duration > MAX_POLL_DURATION {
+                    total_run_time += duration;
+                    if total_run_time > self.max_run_time {
                         break;
                     }
                 }
@@ -106,7 +110,7 @@ impl BatchExecutor {
         if !responses.is_empty() {
             self.sender.send_frame(responses);
         }
-        // These calls follow a slow one. They are likely to be slow too, so they use more threads.
+        // These calls follow slow ones. They are likely to be slow too, so they use more threads.
         let mut calls = Vec::from_iter(calls.into_iter().filter_map(|call| call.0));
         self.spawn_calls(calls.split_off(calls.len() / 2));
         self.spawn_calls(calls);

@@ -109,6 +109,7 @@ impl<'a> RunningCalls<'a> {
             runtime: self.shared.runtime.clone(),
             sender: self.sender.clone(),
             response_deadline: Instant::now() + max_response_delay,
+            max_run_time: max_response_delay / 2,
         };
         executor.spawn_calls(calls.collect());
     }
