@@ -15,6 +15,7 @@ use crate::{
     Membership, ReplicaReport,
     identity::Predecessor,
     lost_nodes::RemovalRequests,
+    majority_delegation::MajorityDelegation,
     majority_probes::run_majority_probes,
     map_store::wait_for_map,
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
@@ -30,6 +31,7 @@ pub struct Cluster {
     pub(crate) client: Arc<Client>,
     pub(crate) removal_requests: Arc<RemovalRequests>,
     pub(crate) stop_progress: Arc<StopProgress>,
+    majority_delegation: Arc<MajorityDelegation>,
 }
 
 /// Why the node cannot continue under its id.
@@ -57,6 +59,7 @@ impl Cluster {
             client: client.clone(),
             removal_requests,
             stop_progress: Arc::default(),
+            majority_delegation: MajorityDelegation::start(&membership),
         };
         cluster.identify_earlier_replicas();
         let runtime = &membership.runtime;
@@ -227,7 +230,7 @@ impl Cluster {
         let confirm_majority = async {
             let mut backoff = Backoff::for_foreground().with_timeout(METADATA_TIMEOUT);
             while !backoff.is_expired() && self.wait_for_node_majority(GRACE_PERIOD).await {
-                if self.membership.majority_probes.confirm_majority().await {
+                if self.majority_delegation.confirm_majority().await {
                     return true;
                 }
                 backoff.wait_for_retry().await;

@@ -26,6 +26,7 @@ mod liveness;
 mod log_damage;
 mod lost_nodes;
 mod majority_changes;
+mod majority_delegation;
 mod majority_probes;
 mod map_forks;
 mod map_store;

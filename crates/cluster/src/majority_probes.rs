@@ -42,20 +42,28 @@ pub(crate) fn register_majority_handler(transport: &Transport, store: Arc<MapSto
     });
 }
 
+/// The nodes that have answered a round, and the node that has run it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Responders {
+    pub node_ids: BTreeSet<NodeId>,
+    /// The newest map version that one of them has reported, and that node.
+    newest_map: (MapVersion, NodeId),
+}
+
 #[derive(Default)]
 pub(crate) struct MajorityProbes {
     /// The requests that the next round confirms. A failed round drops them.
-    waiters: Mutex<Vec<oneshot::Sender<()>>>,
+    waiters: Mutex<Vec<oneshot::Sender<Arc<Responders>>>>,
     waiter_added: Notify,
 }
 
 impl MajorityProbes {
-    /// Returns whether a round that starts after this call reaches the node majority.
-    pub async fn confirm_majority(&self) -> bool {
+    /// Waits for a round that starts after this call. Returns `None` unless it reaches the node majority.
+    pub async fn wait_for_round(&self) -> Option<Arc<Responders>> {
         let (sender, receiver) = oneshot::channel();
         self.waiters.lock().push(sender);
         self.waiter_added.notify_one();
-        receiver.await.is_ok()
+        receiver.await.ok()
     }
 }
 
@@ -67,20 +75,30 @@ pub(crate) async fn run_majority_probes(membership: Arc<Membership>) {
         if waiters.is_empty() {
             continue;
         }
+        (membership.runtime)
+            .pass_failpoint("cluster.probe_majority")
+            .await;
         let round = timeout(ROUND_TIMEOUT, probe_majority(&membership)).await;
-        let response_count = round.ok().flatten();
-        for waiter in waiters.into_iter().filter(|_| response_count.is_some()) {
-            let _ = waiter.send(());
+        let Some(responders) = round.ok().flatten().map(Arc::new) else {
+            continue;
+        };
+        for waiter in waiters {
+            let _ = waiter.send(responders.clone());
         }
-        let interval_ms = response_count.unwrap_or(0) / PEER_COUNT_PER_MS;
-        if interval_ms > 0 {
-            sleep_until(start_time + Duration::from_millis(interval_ms as u64)).await;
+        let interval = compute_round_interval(responders.node_ids.len() - 1);
+        if !interval.is_zero() {
+            sleep_until(start_time + interval).await;
         }
     }
 }
 
-/// Returns the number of peers that have responded, or `None` if they and this node are no majority.
-async fn probe_majority(membership: &Membership) -> Option<usize> {
+/// Returns the time between the starts of two rounds that each probe `peer_count` peers.
+pub(crate) fn compute_round_interval(peer_count: usize) -> Duration {
+    Duration::from_millis((peer_count / PEER_COUNT_PER_MS) as u64)
+}
+
+/// Returns `None` if the responders are no majority.
+async fn probe_majority(membership: &Membership) -> Option<Responders> {
     let (map, transport) = (membership.load_map(), &membership.transport);
     // The uncounted nodes may count in a newer map.
     let peer_ids = (map.nodes.keys().copied())
@@ -107,31 +125,30 @@ async fn probe_majority(membership: &Membership) -> Option<usize> {
         Some((gauges.map_version, node_id))
     });
     let mut responses = FuturesUnordered::from_iter(probes).filter_map(std::future::ready);
-    let mut heard_ids = BTreeSet::from([membership.node_id]);
-    let mut newest_response = None;
-    while !is_majority(membership, &heard_ids, newest_response).await {
+    let mut responders = Responders {
+        node_ids: BTreeSet::from([membership.node_id]),
+        newest_map: (map.version, membership.node_id),
+    };
+    while !is_majority(membership, &responders).await {
         let (version, node_id) = responses.next().await?;
-        newest_response = newest_response.max(Some((version, node_id)));
-        heard_ids.insert(node_id);
+        responders.newest_map = responders.newest_map.max((version, node_id));
+        responders.node_ids.insert(node_id);
     }
-    Some(heard_ids.len() - 1)
+    // This node may have received a newer map during the round.
+    let own_map = (membership.load_map().version, membership.node_id);
+    responders.newest_map = responders.newest_map.max(own_map);
+    Some(responders)
 }
 
-/// Whether `node_ids` are the node majority, also in the newest map that one of them has reported.
-async fn is_majority(
-    membership: &Membership,
-    node_ids: &BTreeSet<NodeId>,
-    newest_response: Option<(MapVersion, NodeId)>,
-) -> bool {
-    let map = membership.load_map();
-    if !map.has_node_majority(|node_id| node_ids.contains(&node_id)) {
+/// Whether `responders` are the node majority, also in the newest map that one of them has reported.
+pub(crate) async fn is_majority(membership: &Membership, responders: &Responders) -> bool {
+    let (map, (version, node_id)) = (membership.load_map(), responders.newest_map);
+    if !map.has_node_majority(|node_id| responders.node_ids.contains(&node_id)) {
         return false;
     }
-    match newest_response {
-        Some((version, node_id)) if version > map.version => {
-            let request = CheckMajority(node_ids.clone());
-            membership.transport.call(node_id, &request).await == Ok(true)
-        }
-        _ => true,
+    if version <= map.version {
+        return true;
     }
+    let request = CheckMajority(responders.node_ids.clone());
+    membership.transport.call(node_id, &request).await == Ok(true)
 }

@@ -196,6 +196,63 @@ fn minority_with_a_shard_quorum_refuses_writes_from_the_start_of_a_split() {
     });
 }
 
+/// Returns a cluster that is large enough for delegated rounds, and its hosts by ascending node id.
+/// The last one is the delegate.
+async fn start_large_cluster(simulation: &Simulation) -> (TestCluster, Workload, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, 17).await;
+    let workload = Workload::create_collection(&cluster, NAME, 17, 3).await;
+    cluster.wait_for_convergence().await;
+    let mut hosts = cluster.list_hosts();
+    hosts.sort_by_key(Host::get_node_id);
+    (cluster, workload, hosts)
+}
+
+#[test]
+fn writes_of_a_large_cluster_share_rounds_and_wait_for_no_paused_delegate() {
+    run_seeds(async |simulation| {
+        let (_cluster, workload, hosts) = start_large_cluster(&simulation).await;
+        let write_on_hosts = async |hosts: &[Host], key| {
+            let writes = hosts.iter().map(async |host| {
+                let write = Write::Upsert(workload.allocate_write_id());
+                workload.write_keys(host, &[key], write).await.unwrap();
+            });
+            join_all(writes).await;
+        };
+        let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+        let rounds = Vec::from_iter(failpoints.map(|set| set.count_hits("cluster.probe_majority")));
+        write_on_hosts(&hosts, 100).await;
+        let round_count: u64 = rounds
+            .into_iter()
+            .map(|counter| counter.get_hit_count())
+            .sum();
+        assert!((1..=3).contains(&round_count), "{round_count}");
+
+        let (delegate, other_hosts) = hosts.split_last().unwrap();
+        let hold = (delegate.machine.get_failpoints()).hold_failpoint("cluster.probe_majority");
+        let writes = write_on_hosts(other_hosts, 101);
+        timeout(Duration::from_millis(200), writes).await.unwrap();
+        assert!(hold.get_hit_count() > 0);
+    });
+}
+
+#[test]
+fn minority_of_a_large_cluster_refuses_writes_whichever_side_has_the_delegate() {
+    for minority_indexes in [0..8, 9..17] {
+        run_seeds(async |simulation| {
+            let (_cluster, workload, hosts) = start_large_cluster(&simulation).await;
+            let minority = &hosts[minority_indexes.clone()];
+            (simulation.get_network()).isolate_nodes(minority.iter().map(|host| &host.machine));
+            let writes = iproduct!(minority, [0, 1, 100, 1000]).map(async |(host, delay_ms)| {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let write = Write::Upsert(workload.allocate_write_id());
+                assert_error_contains(workload.write_keys(host, &[100], write).await, "majority");
+            });
+            let duration = Duration::from_millis(2600);
+            timeout(duration, join_all(writes)).await.unwrap();
+        });
+    }
+}
+
 #[test]
 fn minority_with_the_metadata_quorum_refuses_changes_from_the_start_of_a_split() {
     run_seeds(async |simulation| {
