@@ -10,7 +10,7 @@ use liveshard_cluster::{
 };
 use liveshard_codebook::{CodebookManager, start_codebook_tasks};
 use liveshard_model::{Error, Result};
-use liveshard_read::{QueryExecutor, ShardReader};
+use liveshard_read::{QueryExecutor, ShardReader, register_delegate_handler};
 use liveshard_replication::{
     Replication, ReplicationOptions, remove_restrictions, write_truncation_marker,
 };
@@ -170,6 +170,7 @@ pub(crate) async fn start_components(
         reconciler.clone(),
     );
     let executor = QueryExecutor::start(reader.clone(), storage.clone());
+    register_delegate_handler(&executor);
     let proposal_server = ProposalServer::start(
         runtime.clone(),
         transport.clone(),

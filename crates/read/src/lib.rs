@@ -1,6 +1,8 @@
 //! Linearizable reads that cover each shard exactly once (G2, G9).
 
 mod batch_tasks;
+mod delegate_choice;
+mod delegation;
 mod fan_out;
 mod groups;
 mod in_flight_limit;
@@ -29,6 +31,7 @@ mod sparse_search;
 mod text_search;
 mod view_loads;
 
+pub use delegation::register_delegate_handler;
 pub use fan_out::read_shards;
 pub use groups::query_groups;
 pub use name_confirmation::{refresh_collection, resolve_confirmed_collection, run_on_collection};

@@ -19,6 +19,7 @@ use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
 
 use crate::{
+    delegation::run_searches,
     fan_out::read_all_shards,
     joined_hits::{HitVersions, JoinedHits},
     mmr::MmrReranking,
@@ -27,7 +28,6 @@ use crate::{
     query_executor::QueryExecutor,
     request_memory::release_memory_above,
     requests::{read_page, retrieve_points},
-    search_dispatch::run_searches,
     sparse_rounds::run_sparse_searches,
     sparse_search::SparseSearch,
     text_search::query_text,

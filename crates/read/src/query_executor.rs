@@ -3,17 +3,26 @@
 use std::sync::Arc;
 
 use liveshard_storage::StorageContext;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::{
-    plan_lengths::PlanLengths, repeated_search::RepeatedSearch, search::Search,
-    search_phases::SearchPhase, shard_reader::ShardReader,
+    delegate_choice::SearchHistory, plan_lengths::PlanLengths, repeated_search::RepeatedSearch,
+    search::Search, search_phases::SearchPhase, shard_reader::ShardReader,
 };
+
+/// A delegate declines searches beyond this count. After a step in the load, all nodes underestimate
+/// their rates and choose the same few delegates, whose queues would take seconds to drain.
+const MAX_DELEGATED_SEARCH_COUNT: usize = 128;
 
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
 pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) storage: Arc<StorageContext>,
     pub(crate) plan_lengths: PlanLengths,
+    pub(crate) search_history: Mutex<SearchHistory>,
+    /// One permit for each search that this node coordinates for another node.
+    pub(crate) delegate_permits: Semaphore,
 }
 
 impl QueryExecutor {
@@ -26,6 +35,8 @@ impl QueryExecutor {
             reader,
             storage,
             plan_lengths: PlanLengths::default(),
+            search_history: Mutex::default(),
+            delegate_permits: Semaphore::new(MAX_DELEGATED_SEARCH_COUNT),
         })
     }
 }

@@ -13,7 +13,7 @@ use crate::{
 
 /// Returns the best `limit` hits of each of `requests`. `search_counts` divides them into pages. The
 /// rankings of one page show each shard at the same instant.
-pub(crate) async fn run_searches(
+pub(crate) async fn coordinate_searches(
     executor: &QueryExecutor,
     resolved: &ResolvedCollection,
     requests: Vec<SearchRequest>,

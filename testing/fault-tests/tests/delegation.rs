@@ -1,0 +1,97 @@
+//! Wide searches that another node coordinates.
+
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use liveshard_fault_tests::{Host, TestCluster, Workload};
+use liveshard_history::Write;
+use liveshard_simulator::{Simulation, run_simulation};
+use tokio::time::sleep;
+
+const HOST_COUNT: usize = 24;
+const FAILPOINT_NAME: &str = "node.delegated_search";
+const SEARCHES_PER_CLIENT: usize = 40;
+
+/// Stores one point for each host.
+async fn start_loaded_cluster(simulation: &Simulation) -> (Workload, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, HOST_COUNT).await;
+    let workload = Workload::create_collection(&cluster, "products", 16, 3).await;
+    let (hosts, keys) = (cluster.list_hosts(), Vec::from_iter(0..HOST_COUNT as u64));
+    let write = Write::Upsert(workload.allocate_write_id());
+    workload.write_keys(&hosts[0], &keys, write).await.unwrap();
+    (workload, hosts)
+}
+
+/// A client on each of `hosts` alternately rewrites its own point and searches for all points,
+/// until its host is killed.
+async fn run_clients(workload: &Workload, hosts: &[Host]) {
+    let clients = hosts.iter().map(async |host| {
+        for _ in 0..SEARCHES_PER_CLIENT {
+            let write = Write::Upsert(workload.allocate_write_id());
+            let write_result = workload.write_keys(host, &[host.index as u64], write).await;
+            let search_result = workload.search_neighbors(host, HOST_COUNT).await;
+            if !host.machine.is_running() {
+                return;
+            }
+            write_result.unwrap();
+            assert_eq!(search_result.unwrap().len(), HOST_COUNT);
+        }
+    });
+    join_all(clients).await;
+    workload.check_history();
+}
+
+#[test]
+fn searches_are_complete_and_linearizable_whether_delegates_answer_stall_or_crash() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
+        let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+
+        let counters = Vec::from_iter(failpoints.clone().map(|set| set.count_hits(FAILPOINT_NAME)));
+        run_clients(&workload, &hosts).await;
+        assert!(
+            counters
+                .into_iter()
+                .any(|counter| counter.get_hit_count() > 0)
+        );
+
+        workload.take_statistics();
+        let holds = Vec::from_iter(
+            failpoints
+                .clone()
+                .map(|set| set.hold_failpoint(FAILPOINT_NAME)),
+        );
+        run_clients(&workload, &hosts).await;
+        assert!(holds.into_iter().any(|hold| hold.get_hit_count() > 0));
+        assert!(workload.take_statistics().max_read_latency < Duration::from_secs(1));
+
+        // The penalties of the stalled delegates expire.
+        sleep(Duration::from_secs(2)).await;
+        let holds = Vec::from_iter(failpoints.map(|set| set.hold_failpoint(FAILPOINT_NAME)));
+        let crash_delegate = async {
+            let hits = holds.iter().map(|hold| Box::pin(hold.wait_for_hits(2)));
+            let (_, index, _) = select_all(hits).await;
+            hosts[index].machine.kill_process();
+            drop(holds);
+        };
+        futures::join!(crash_delegate, run_clients(&workload, &hosts));
+    });
+}
+
+#[test]
+fn delegates_accept_a_bounded_share_of_a_burst() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
+        run_clients(&workload, &hosts).await;
+
+        let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+        let holds = Vec::from_iter(failpoints.map(|set| set.hold_failpoint(FAILPOINT_NAME)));
+        let searches = (hosts.iter().cycle().take(32 * HOST_COUNT))
+            .map(|host| workload.search_neighbors(host, HOST_COUNT));
+        for points in join_all(searches).await {
+            assert_eq!(points.unwrap().len(), HOST_COUNT);
+        }
+        let accepted_counts = holds.iter().map(|hold| hold.get_hit_count());
+        assert_eq!(accepted_counts.max(), Some(128));
+    });
+}
