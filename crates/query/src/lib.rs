@@ -50,7 +50,9 @@ pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
 pub use mmr::select_diverse_hits;
 pub use paging::{Page, PagePlan, PageSearch};
-pub use phases::{CodebookPlan, PageMerge, PageOutput, PageRequest, PlanUsage, serve_page};
+pub use phases::{
+    CodebookPlan, PageMerge, PageOutput, PageRequest, PlanUsage, round_query_vector, serve_page,
+};
 pub use request_size::estimate_copy_bytes;
 pub use rescoring::{compare_ranks, compare_scored_records, passes_threshold};
 pub use retrieve::retrieve_points;

@@ -28,6 +28,7 @@ use crate::{
     query_executor::QueryExecutor,
     request_memory::release_memory_above,
     requests::{read_page, retrieve_points},
+    search_planning::shorten_vector,
     sparse_rounds::run_sparse_searches,
     sparse_search::SparseSearch,
     text_search::query_text,
@@ -185,7 +186,8 @@ pub(crate) async fn execute_queries(
         // A node copies the searches of a batch into its tasks.
         let search_bytes = 2 * estimate_copy_bytes(&request.filter, &request.projection);
         reserve_memory(page.count_searches() * (search_bytes + size_of_val(&*vector))).await?;
-        let search = plan_search(resolved, vector, request)?;
+        let mut search = plan_search(resolved, vector, request)?;
+        shorten_vector(executor, &resolved.collection, &mut search);
         searches.extend(create_searches(
             resolved,
             &page,

@@ -5,7 +5,9 @@ use liveshard_model::{
     ClusterVersion, Condition, Distance, FieldType, Filter, PayloadSchema, Predicate, Result,
     SearchEffort,
 };
-use liveshard_query::{CodebookPlan, PageMerge, SearchRequest, estimate_match_count};
+use liveshard_query::{
+    CodebookPlan, PageMerge, SearchRequest, estimate_match_count, round_query_vector,
+};
 use liveshard_routing::{get_codebook, get_local_replica};
 use liveshard_runtime::request_scope::announce_cost;
 use liveshard_shard_map::Collection;
@@ -48,6 +50,22 @@ pub(crate) async fn plan_page(
     let sends_vector = node_count <= MAX_SINGLE_PHASE_NODE_COUNT;
     let merge = PageMerge::new(requests, collection.shards.len(), probe_plan, sends_vector);
     Ok((merge, class))
+}
+
+/// Halves the bytes of the second phase of a wide search. A distance can be far shorter than the
+/// vector, so only a similarity tolerates the rounding.
+pub(crate) fn shorten_vector(
+    executor: &QueryExecutor,
+    collection: &Collection,
+    request: &mut SearchRequest,
+) {
+    if matches!(request.distance, Distance::Cosine | Distance::Dot)
+        && (executor.reader.read_router).has_wide_reads(&collection.config)
+        && has_phases(executor, collection, request)
+        && let Some(vector) = round_query_vector(&request.vector)
+    {
+        request.vector = vector;
+    }
 }
 
 /// Returns `None` if this node lacks the codebook. A plan changes only the cost of a search.

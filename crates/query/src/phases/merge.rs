@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use liveshard_index::ScoreScale;
-use liveshard_model::{Error, Record, Result, ScoredRecord, Vector};
+use liveshard_model::{Error, Record, Result, ScoredRecord};
 
 use super::{
-    CandidateReads, CodebookPlan, PageOutcome, PageOutput, PageQuery, PageRequest, RankingQuery,
-    RankingScan, ScanCandidate, find_lower_bound, find_nth_highest,
+    CandidateReads, CodebookPlan, PageOutcome, PageOutput, PageQuery, PageRequest, QueryVector,
+    RankingQuery, RankingScan, ScanCandidate, find_lower_bound, find_nth_highest,
 };
 use crate::{
     SearchRequest, ViewOrigin, compare_ranks, estimate_errors::ErrorSample,
@@ -26,7 +26,7 @@ const HITS_PER_SPARE_RECORD: usize = 10;
 /// Collects the outputs of the nodes for one page.
 pub struct PageMerge {
     query: Arc<PageQuery>,
-    vector: Vector,
+    vector: QueryVector,
     scale: ScoreScale,
     probe_plan: Option<CodebookPlan>,
     /// Whether a scan of all shards sends the vector.
@@ -93,7 +93,7 @@ impl PageMerge {
                 shard_count,
                 rankings: rankings.collect(),
             }),
-            vector: request.vector.clone(),
+            vector: QueryVector::new(request.vector.clone()),
             scale: ScoreScale::new(request.distance, &request.vector),
             sends_vector: sends_vector || probe_plan.is_none(),
             probe_plan,

@@ -6,6 +6,7 @@
 //! of the groups' candidates alone, so it changes no result that a node reads some of them in advance.
 
 mod merge;
+mod query_vector;
 mod rescore;
 mod scan;
 
@@ -21,6 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GroupedViews, SearchRequest, ViewOrigin};
 pub use merge::{PageMerge, PlanUsage};
+use query_vector::QueryVector;
+pub use query_vector::round_query_vector;
 
 /// A plan, and the hash of its codebook.
 pub type CodebookPlan = Arc<(ContentHash, ProbePlan)>;
@@ -81,7 +84,7 @@ impl PageQuery {
 pub struct PageRequest {
     query: Arc<PageQuery>,
     /// With it, a scan also reads the candidates that the coordinator is likely to select.
-    vector: Option<Vector>,
+    vector: Option<QueryVector>,
     probe_plan: Option<CodebookPlan>,
     /// One for each ranking. Without them, or if one of their points has changed, the node scans.
     reads: Option<Vec<CandidateReads>>,

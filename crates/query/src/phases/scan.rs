@@ -47,7 +47,11 @@ pub(super) async fn scan_groups(
         for (ranking, scan) in query.rankings.iter().zip(&mut scans) {
             let (scan, rows): &mut (RankingScan, Vec<Candidate>) = scan;
             let limit = ranking.reduce_limit(ranking.depth, share);
-            let vector = request.vector.clone().unwrap_or_else(|| [][..].into());
+            let vector = request
+                .vector
+                .as_deref()
+                .cloned()
+                .unwrap_or_else(|| [][..].into());
             let search = Arc::new(query.to_group_request(vector, ranking.depth, limit));
             let mut found_rows = None;
             if let Some(selection) = selection.as_ref().filter(|_| !ranking.is_exhaustive) {
