@@ -67,3 +67,45 @@ The bound's effect under overload was not separated from that host's.
 - Batches from four nodes per search instead of eight, on 12 processes at 3,000 searches/s (one run): 1,561 to
   1,645 µs against 1,492 to 1,531, and 1,190 to 1,236 with delegation. At 1,000 searches/s neither gained anything.
   The threshold stays at eight: if only one node has clients, the additional call is a fifth of the cost and saves nothing.
+
+## The second design
+
+The sections above describe 0.3.0. [Frames](read-frames.md) then replaced its batches, and delegation was removed because its p99 was 57 to 78 ms.
+
+### Where the time went
+
+36 processes on 10 vCPUs of a machine with a load average of 70 to 150, with 19 shards, 300,000 1536-d points and the four filters. Only CPU times and counts
+are meaningful there. Each row is one or two windows of 4 s on `27618b2`. Rows after the first exclude its CPU time and context switches.
+
+| Load | CPU time | Context switches | Packets |
+| --- | --- | --- | --- |
+| Idle, per second and node | 27 ms, of which heartbeats take 19 | 420 | 350 heartbeat messages by calculation |
+| A search, with 36 coordinators at 500/s in all | 12.6 ms | 73 | 155, with the idle ones |
+| A search, with one coordinator at 1,000/s | 5.0 to 5.5 ms | 12 to 13 | 37, with the idle ones |
+| A write, beside those | 3.7 to 6.5 ms, of which [majority heartbeats](majority-delegation.md) take 1.8 | 55 | 70 |
+
+A search has 14 scans, 10 rescoring parts and 14 or more barriers, so about 80 messages. **Over half of its cost is those messages**: about 90 µs each, in a flat
+profile of sends, wakeups and cold caches. With full frames, the index, filters and records are about 60% of the remaining 5 ms. Even free messages would
+therefore leave 3 ms, or 330 searches per CPU-second without writes and idle cost. The goal is 290 with both.
+
+Wrong guesses: that scans are handed to the query pool, whose threads used no measurable time; and that workers spin.
+
+### Changes
+
+| Question | Chosen | Before |
+| --- | --- | --- |
+| How many delegates? | One per 1,000 searches/s of the estimated total. From a latency of 50 ms, at least one per replica, so that no replica is idle. | By the searches in flight. Groups then dissolved when the latency rose, which raised the cost when it mattered most. |
+| Which nodes? | The first ones from a rotating index, so that nodes with different estimates share all but the last. | Groups of a power of two, of which the last was small. |
+| A late delegate | A hedge to the next delegate, from the router's budget. After 500 ms, the node searches itself. | The node searched itself after 50 ms, at over twice the cost. |
+| The flush interval | 0.6 times the mean latency of a part, and at least 1 ms per read in flight, up to 8 ms. | 1.5 times that latency. It includes the wait and the frame's scans, about 0.9 intervals, so the interval grew to its maximum. |
+| When is a frame split? | After it has run for half an interval. | After any scan of over 500 µs, which cold caches make common. |
+
+A first version always had one delegate per replica, and measured its rate over 64 searches. On 32 idle vCPUs with 500,000 points and writes, it served
+84.1, 81.5 and 87.5 searches per CPU-second at 920 to 1,120 searches/s, against 67.7, 66.9 and 67.5 for `27618b2`. Its p99 was 23 to 25 ms, against 16 to 18. Three delegates
+with 330 searches/s each had only about two searches per frame. Nodes also took over 2 s to start delegating, so the rate is now known after eight searches.
+
+### Not built
+
+- **One round instead of two.** Each node would read about five vectors and records for its likely hits. By calculation that costs more than ten rescoring parts in frames.
+- **Fewer idle heartbeats.** They are 4% of the 36 processes under load, and 0.3% of 120 machines with 8 vCPUs. A longer interval would detect idle peers later.
+- **One wakeup per phase** instead of one per response. Polling the parts is about 3% of a search, and failures would be noticed later.

@@ -25,7 +25,7 @@ new in cluster version 3, and `node_with_a_stale_map_needs_the_majority_of_the_c
 | Confirm in parallel with the commit | No added latency, but the write is applied, so the answer would be 504 and no refusal. |
 | Confirm on each shard's leader | One round per leader instead of one per request. A minority's leader hears only that side's coordinators anyway. |
 | Skip the round if the shard's quorum is a node majority | Helps only the smallest clusters, where an isolated leader would again answer 504. |
-| One node runs the rounds for all | Linear instead of quadratic traffic, but a new message and a failover of its own. Not built. |
+| One node runs the rounds for all | Linear instead of quadratic traffic, but a new message and a failover of its own. [Built later](../../decisions/majority-delegation.md) for large clusters. |
 
 **Not fixable.** A write that arrived before the split can be acknowledged after it. The split can begin between the last message
 that the coordinator receives and its response, and that run is indistinguishable from one without a split.
