@@ -30,6 +30,8 @@ PAYLOAD_SCHEMA = {
     "location": "geo",
 }
 GRPC_CODES = {
+    401: {grpc.StatusCode.UNAUTHENTICATED},
+    403: {grpc.StatusCode.PERMISSION_DENIED},
     400: {grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.UNIMPLEMENTED},
     404: {grpc.StatusCode.NOT_FOUND},
     409: {grpc.StatusCode.ALREADY_EXISTS},

@@ -97,6 +97,34 @@ def test_queries_match_local_mode(
     assert client.count(name, has_words) == local.count(name, has_words)
 
 
+def test_examples_and_matrices_match_local_mode(
+    client: QdrantClient, local: QdrantClient, name: str
+) -> None:
+    for each_client in [client, local]:
+        fill_collection(each_client, name, 3)
+    rng = random.Random(3)
+    target, positive, negative = (generate_sparse_vector(rng) for _ in range(3))
+    pair = models.ContextPair(positive=positive, negative=negative)
+    examples = {"positive": [positive, 1], "negative": [negative]}
+    for query in [
+        models.RecommendQuery(recommend={**examples, "strategy": "best_score"}),
+        models.RecommendQuery(recommend={**examples, "strategy": "sum_scores"}),
+        models.DiscoverQuery(discover={"target": target, "context": [pair]}),
+        models.NearestQuery(nearest=target, mmr=models.Mmr(candidates_limit=30)),
+    ]:
+        actual, expected = (
+            c.query_points(name, query, using="terms", limit=5).points for c in [client, local]
+        )
+        assert_hits_equal(actual, expected)
+    sample = {"query_filter": IS_RED, "sample": POINT_COUNT, "limit": 2, "using": "image"}
+    actual, expected = (c.search_matrix_offsets(name, **sample) for c in [client, local])
+    assert actual.scores == pytest.approx(expected.scores)
+    assert (actual.ids, actual.offsets_row) == (expected.ids, expected.offsets_row)
+    pairs = [(pair.a, pair.b) for pair in client.search_matrix_pairs(name, **sample).pairs]
+    offsets = zip(expected.offsets_row, expected.offsets_col, strict=True)
+    assert pairs == [(expected.ids[row], expected.ids[column]) for row, column in offsets]
+
+
 def test_vectors_and_parameters_are_returned(client: QdrantClient, name: str) -> None:
     client.create_collection(name, {}, sparse_vectors_config=SPARSE_CONFIG)
     assert client.get_collection(name).config.params.sparse_vectors == SPARSE_CONFIG
@@ -135,13 +163,10 @@ def test_errors_name_their_cause(client: QdrantClient, name: str) -> None:
             client.upsert(name, [*points, models.PointStruct(id=2, vector=vectors)])
     assert client.count(name).count == 0
     examples = models.RecommendInput(positive=[valid], strategy="best_score")
-    for query, text in [
-        (models.RecommendQuery(recommend=examples), "`best_score`"),
-        (models.NearestQuery(nearest=valid, mmr=models.Mmr()), "`mmr`"),
-        ([1.0], "must be sparse"),
-    ]:
-        with expect_error(400, text):
-            client.query_points(name, query, using="terms")
+    with expect_error(400, "`best_score`"):
+        client.query_points(name, models.RecommendQuery(recommend=examples), using="words")
+    with expect_error(400, "must be sparse"):
+        client.query_points(name, [1.0], using="terms")
     corpus = models.SearchParams(idf=models.IdfCorpusParams(corpus=IS_RED))
     with expect_error(400, "`idf` modifier"):
         client.query_points(name, valid, using="terms", search_params=corpus)

@@ -12,7 +12,6 @@ const MAX_MESSAGE_BYTES: usize = 2048;
 
 pub const INFERENCE: &str = "server-side inference of images and objects";
 pub const SHARD_KEYS: &str = "shard keys";
-pub const DISTANCE_MATRICES: &str = "distance matrices";
 pub const NODE_SNAPSHOTS: &str = "whole-node snapshots";
 pub const PREFETCH_SCORES: &str = "`with_prefetch_scores`";
 pub const PARTIAL_BATCHES: &str = "an `on_error` other than fail_batch";

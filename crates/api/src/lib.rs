@@ -10,14 +10,18 @@
 #![allow(clippy::disallowed_methods)]
 
 mod admin;
+mod client_context;
 mod errors;
 mod grpc;
+mod matrix;
 mod monitoring;
 mod rankings;
 mod reads;
 mod requests;
 mod rest;
 mod server;
+mod strict_mode;
+mod writes;
 
 pub use grpc::serve_grpc;
 pub use monitoring::{Event, EventLevel, EventLog, NodeMetrics, NodeStatus};

@@ -1,16 +1,21 @@
-//! Reads that are composed of other `Service` calls. Each call is linearizable by itself.
+//! The reads of both protocols: their admission, and their `Service` calls. Each call is linearizable
+//! by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use liveshard_model::{
-    Error, GroupRequest, JsonPath, MatchValue, NameBinding, OrderBy, PointGroup, PointId,
-    Projection, QueryRequest, QueryTarget, Record, Result, ScoredRecord, ScrollPage, ScrollRequest,
-    Service, VectorName, limits,
+    Error, FacetHit, FacetRequest, Filter, GroupRequest, JsonPath, MatchValue, NameBinding,
+    OrderBy, PointGroup, PointId, Projection, QueryRequest, QueryTarget, Record, Result,
+    ScoredRecord, ScrollPage, ScrollRequest, Service, VectorName, limits,
 };
 use liveshard_runtime::request_scope::{charge_memory, get_reserved_bytes, release_memory};
 use serde::Deserialize;
 
-use crate::requests::parse_uuid;
+use crate::{
+    client_context::check_read_access,
+    requests::parse_uuid,
+    strict_mode::{Request, admit_request},
+};
 
 const MAX_ATTEMPT_COUNT: usize = 16;
 
@@ -22,6 +27,8 @@ pub struct Query {
     pub request: QueryRequest,
     pub prefetches: Vec<Query>,
     pub lookup_from: Option<InputLookup>,
+    /// Only strict mode reads it.
+    pub oversampling: Option<f32>,
 }
 
 impl Query {
@@ -53,7 +60,7 @@ pub struct GroupLookup {
 
 /// Runs `read`, whose calls each resolve `name` or one of `lookup_names`, again until none of them
 /// was rebound meanwhile. Without `lookup_names`, it must make only one call.
-async fn run_with_stable_names<I: Clone, T, F: Future<Output = Result<T>>>(
+pub async fn run_with_stable_names<I: Clone, T, F: Future<Output = Result<T>>>(
     service: &dyn Service,
     name: &str,
     lookup_names: BTreeSet<String>,
@@ -63,6 +70,7 @@ async fn run_with_stable_names<I: Clone, T, F: Future<Output = Result<T>>>(
     if lookup_names.is_empty() {
         return read(input, NameBindings::new()).await;
     }
+    (lookup_names.iter()).try_for_each(|name| check_read_access(name))?;
     let mut names = lookup_names;
     names.insert(name.to_owned());
     let initial_bytes = get_reserved_bytes();
@@ -137,6 +145,7 @@ pub async fn run_queries(
     queries: Vec<Query>,
 ) -> Result<Vec<Vec<ScoredRecord>>> {
     limits::BATCH_QUERY_COUNT.check_value(queries.len())?;
+    admit_request(service, name, Request::Queries(&queries)).await?;
     let mut lookup_names = BTreeSet::new();
     for query in &queries {
         query.collect_lookup_names(&mut lookup_names);
@@ -171,6 +180,16 @@ pub async fn run_grouped_query(
     group_size: usize,
     lookup: Option<GroupLookup>,
 ) -> Result<Vec<(PointGroup, Option<Record>)>> {
+    admit_request(
+        service,
+        name,
+        Request::Groups {
+            query: &query,
+            key: &key,
+            group_size,
+        },
+    )
+    .await?;
     let mut lookup_names =
         BTreeSet::from_iter(lookup.iter().map(|lookup| lookup.collection.clone()));
     query.collect_lookup_names(&mut lookup_names);
@@ -227,6 +246,7 @@ pub async fn run_scroll(
     scroll: ScrollRequest,
     order_by: Option<OrderBy>,
 ) -> Result<ScrollPage> {
+    admit_request(service, name, Request::Scroll(&scroll)).await?;
     let Some(order_by) = order_by else {
         return service.scroll_points(name, scroll).await;
     };
@@ -245,4 +265,60 @@ pub async fn run_scroll(
         records: hits.into_iter().map(|hit| hit.record).collect(),
         next_start_id: None,
     })
+}
+
+pub async fn run_retrieval(
+    service: &dyn Service,
+    name: &str,
+    ids: Vec<PointId>,
+    projection: Projection,
+) -> Result<Vec<Record>> {
+    admit_request(
+        service,
+        name,
+        Request::Retrieval {
+            id_count: ids.len(),
+        },
+    )
+    .await?;
+    service.retrieve_points(name, ids, projection).await
+}
+
+/// Only strict mode reads `exact`, here and in `run_facets`.
+pub async fn run_count(
+    service: &dyn Service,
+    name: &str,
+    filter: Filter,
+    exact: Option<bool>,
+) -> Result<u64> {
+    let is_exact = exact.unwrap_or(true);
+    admit_request(
+        service,
+        name,
+        Request::Count {
+            filter: &filter,
+            is_exact,
+        },
+    )
+    .await?;
+    service.count_points(name, filter).await
+}
+
+pub async fn run_facets(
+    service: &dyn Service,
+    name: &str,
+    request: FacetRequest,
+    exact: Option<bool>,
+) -> Result<Vec<FacetHit>> {
+    let is_exact = exact.unwrap_or(false);
+    admit_request(
+        service,
+        name,
+        Request::Facet {
+            request: &request,
+            is_exact,
+        },
+    )
+    .await?;
+    service.count_facets(name, request).await
 }

@@ -113,8 +113,8 @@ mod tests {
             ),
             (
                 json!({"tokenizer": "multilingual"}),
-                "the Cafés: 我喜欢苹果手机",
-                "cafe 我 喜歡 蘋果 手機",
+                "the Cafés: 我在北京",
+                "cafe 我 在 北京",
             ),
             (
                 json!({"min_token_len": 3, "max_token_len": 4}),

@@ -32,6 +32,22 @@ pub struct SecurityOptions {
         requires = "api_key"
     )]
     read_only_api_key: Option<String>,
+    /// Secret that signs the JWTs that clients may send instead of a key
+    #[arg(
+        long,
+        value_name = "SECRET",
+        allow_hyphen_values = true,
+        requires = "api_key"
+    )]
+    jwt_secret: Option<String>,
+    /// A second secret of JWTs, for changing --jwt-secret without downtime
+    #[arg(
+        long,
+        value_name = "SECRET",
+        allow_hyphen_values = true,
+        requires = "jwt_secret"
+    )]
+    alt_jwt_secret: Option<String>,
     /// Secret of at least 32 bytes, the same on all nodes, that authenticates and encrypts peer traffic
     #[arg(long, value_name = "SECRET", allow_hyphen_values = true)]
     cluster_secret: Option<String>,
@@ -71,6 +87,8 @@ impl SecurityOptions {
             ("--api-key", &self.api_key),
             ("--alt-api-key", &self.alt_api_key),
             ("--read-only-api-key", &self.read_only_api_key),
+            ("--jwt-secret", &self.jwt_secret),
+            ("--alt-jwt-secret", &self.alt_jwt_secret),
             ("--cluster-secret", &self.cluster_secret),
         ] {
             if let Some(secret) = secret {
@@ -139,6 +157,15 @@ impl SecurityOptions {
         if let Some(key) = &self.read_only_api_key {
             keys.add_read_only_key(key)
                 .context("invalid --read-only-api-key")?;
+        }
+        for (flag, secret) in [
+            ("--jwt-secret", &self.jwt_secret),
+            ("--alt-jwt-secret", &self.alt_jwt_secret),
+        ] {
+            if let Some(secret) = secret {
+                keys.add_jwt_secret(secret)
+                    .with_context(|| format!("invalid {flag}"))?;
+            }
         }
         Ok(keys)
     }

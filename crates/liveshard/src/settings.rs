@@ -85,7 +85,7 @@ fn redact_error(mut error: clap::Error, arguments: &[OsString]) -> clap::Error {
 /// `name` is a flag or an environment variable.
 fn is_secret_setting(name: &str) -> bool {
     let name = name.to_lowercase().replace('_', "-");
-    name.ends_with("api-key") || name.ends_with("cluster-secret")
+    name.ends_with("api-key") || name.ends_with("-secret")
 }
 
 /// `name` is a flag or an environment variable. A secret is never changed, because

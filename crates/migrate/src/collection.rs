@@ -122,6 +122,7 @@ pub struct RemoteCollection {
     name: String,
     /// Accompanies every update.
     token: Option<MigrationToken>,
+    is_target: bool,
 }
 
 impl RemoteCollection {
@@ -130,6 +131,14 @@ impl RemoteCollection {
             client,
             name: name.to_owned(),
             token: None,
+            is_target: false,
+        }
+    }
+
+    pub fn from_target(client: RestClient, name: &str) -> Self {
+        Self {
+            is_target: true,
+            ..Self::new(client, name)
         }
     }
 
@@ -228,7 +237,8 @@ impl RemoteCollection {
     }
 
     pub async fn count_matches(&self, filter: Value, consistency: Consistency) -> Result<u64> {
-        let body = json!({"filter": filter, "exact": true});
+        // Every count of liveshard is exact, and its strict mode can refuse the parameter.
+        let body = json!({"filter": filter, "exact": !self.is_target});
         let result: Value = self
             .send_read(&["points", "count"], consistency, &body)
             .await?;

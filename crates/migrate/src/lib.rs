@@ -92,7 +92,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
     let target_name = &(pass.target_collection.clone()).unwrap_or_else(|| pass.collection.clone());
     if unlock {
         return target.run_command(async |client| {
-            let target = RemoteCollection::new(client, target_name);
+            let target = RemoteCollection::from_target(client, target_name);
             target.release_lock().await?;
             output.print_result(&true, format!("{:?} is unlocked.", target.get_location()))
         });
@@ -106,7 +106,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
         let (is_verification, is_read_only) = (pass.verify, pass.is_read_only());
         let is_filtered = pass.filter.is_some();
         let collection = RemoteCollection::new(source_client, &pass.collection);
-        let target = RemoteCollection::new(target_client, target_name).with_new_token();
+        let target = RemoteCollection::from_target(target_client, target_name).with_new_token();
         eprintln!(
             "Source: {:?}\nTarget: {:?}",
             collection.get_location(),

@@ -131,7 +131,7 @@ pub struct VectorNameChange {
     pub tuning_patch: TuningParams,
 }
 
-/// Parameters that only tune Qdrant's engine. They are stored and returned, and have no effect.
+/// Parameters that only tune Qdrant's engine, which are stored and returned, and strict mode.
 /// `liveshard-api` defines the keys.
 pub type TuningParams = Payload;
 

@@ -37,6 +37,15 @@ pub enum Error {
     /// A disk is full, or too few replicas have free space. Delete data or add capacity.
     #[error("{0}")]
     DiskFull(String),
+    /// The credential does not cover the request. Only the protocol servers create it.
+    #[error("{0}")]
+    Forbidden(String),
+    /// A rate limit of strict mode. Only the protocol servers create it.
+    #[error("{message}")]
+    RateLimited {
+        message: String,
+        retry_after_seconds: u32,
+    },
 }
 
 impl Error {

@@ -254,7 +254,7 @@ impl Filter {
         })
     }
 
-    pub(crate) fn iterate_conditions(&self) -> impl Iterator<Item = &Condition> {
+    pub fn iterate_conditions(&self) -> impl Iterator<Item = &Condition> {
         [&self.must, &self.should, &self.must_not]
             .into_iter()
             .chain(self.min_should.as_ref().map(|clause| &clause.conditions))

@@ -78,14 +78,11 @@ impl CollectionConfig {
         let name = &request.vector_name;
         let params = (self.vectors.get(name).and_then(|params| params.sparse))
             .filter(|_| !matches!(request.target, QueryTarget::Text(_)));
-        let unsupported_kind = match request.target {
-            QueryTarget::Mmr { .. } => Some("`mmr`"),
-            QueryTarget::Examples(_) => Some("`best_score`, `sum_scores`, `discover` or `context`"),
-            _ => None,
-        };
-        if let Some((kind, _)) = unsupported_kind.zip(params) {
+        if matches!(request.target, QueryTarget::Examples(_))
+            && params.is_some_and(|params| params.has_idf)
+        {
             return Err(Error::Unsupported(format!(
-                "liveshard does not support {kind} with the sparse vector {name:?}"
+                "liveshard does not support `best_score`, `sum_scores`, `discover` or `context` with the sparse vector {name:?}, which has the `idf` modifier"
             )));
         }
         match &mut request.idf_corpus {

@@ -1,6 +1,9 @@
 //! The interface between the protocol servers and a node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 
@@ -36,6 +39,10 @@ pub trait Service:
     /// Returns whether the collection existed. Without `force`, each of its shards needs a quorum.
     async fn delete_collection(&self, name: &str, force: bool) -> Result<bool>;
     async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig>;
+    /// Resolves `name` in the node's own map, which may be stale. Omits a collection under a migration
+    /// lock, to which strict mode does not apply.
+    fn find_unlocked_collection(&self, name: &str) -> Option<Arc<dyn CollectionView>>;
+    async fn measure_collection(&self, name: &str) -> Result<CollectionSize>;
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo>;
     /// Creates or replaces the payload index of `key`, or deletes it if `schema` is `None`.
     async fn set_payload_index(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use liveshard_cluster::Cluster;
 use liveshard_model::{
     AliasOperation, Error, FieldSchema, JsonPath, MapVersion, MigrationToken, Result,
-    UpdateCollection,
+    UpdateCollection, check_strict_mode_support,
 };
 use liveshard_routing::{resolve_current_collection, wait_for_stored_update};
 use liveshard_shard_map::{Collection, Command, MigrationCommand};
@@ -26,6 +26,10 @@ pub(crate) async fn update_collection(
     update: UpdateCollection,
 ) -> Result<()> {
     update.validate()?;
+    check_strict_mode_support(
+        &update.tuning_patch,
+        catalog.cluster.load_map().cluster_version,
+    )?;
     let collection = resolve_current_collection(&catalog.cluster, name)
         .await?
         .collection;

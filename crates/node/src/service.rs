@@ -1,12 +1,15 @@
 //! Admits client requests and dispatches them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 use liveshard_model::*;
 use liveshard_read::{
-    count_facets, count_points, query_groups, query_points, resolve_confirmed_collection,
-    retrieve_points, scroll_points,
+    count_facets, count_points, measure_collection, query_groups, query_points,
+    resolve_confirmed_collection, retrieve_points, scroll_points,
 };
 use liveshard_routing::{
     find_in_recent_map, read_current_map, require_collection, resolve_current_collection,
@@ -70,7 +73,9 @@ impl Service for Node {
         let (components, _permit) = self.admit_request()?;
         validate_name(name)?;
         request.validate()?;
-        request.adapt_to_version(components.cluster.load_map().cluster_version);
+        let cluster_version = components.cluster.load_map().cluster_version;
+        check_strict_mode_support(&request.tuning, cluster_version)?;
+        request.adapt_to_version(cluster_version);
         components.cluster.create_collection(name, request).await
     }
 
@@ -94,6 +99,19 @@ impl Service for Node {
             .collection
             .config
             .clone())
+    }
+
+    fn find_unlocked_collection(&self, name: &str) -> Option<Arc<dyn CollectionView>> {
+        let map = self.get_cluster()?.load_map();
+        let collection = map.resolve_name(name)?;
+        (map.get_migration_lock(collection.id).is_none()).then(|| collection.clone() as _)
+    }
+
+    async fn measure_collection(&self, name: &str) -> Result<CollectionSize> {
+        self.run_read(name, |components, target| {
+            measure_collection(&components.reader, target)
+        })
+        .await
     }
 
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo> {

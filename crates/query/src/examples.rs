@@ -72,9 +72,10 @@ pub async fn search_by_examples(
         .push(Condition::HasVector(request.vector_name.clone()));
     let selection = Selection::new(runtime, views, filter).await?;
     let match_count = selection.estimate.possible_count;
-    // Multi-vectors have no index.
+    // Multi-vectors have no index, and that of sparse vectors omits the points with a similarity of 0.
     let is_exact = request.effort == SearchEffort::Exact
-        || request.examples.iterate_inputs().any(Vector::is_multi);
+        || (request.examples.iterate_inputs())
+            .any(|input| input.is_multi() || input.as_sparse().is_some());
     if !is_exact && match_count > MAX_SCANNED_POINT_COUNT {
         let max_count = MAX_CANDIDATE_COUNT.min((MAX_CANDIDATE_FRACTION * match_count) as usize);
         let hits = match (request.examples.scoring, &request.examples.target) {

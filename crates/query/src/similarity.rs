@@ -1,15 +1,17 @@
-//! The similarity of a dense vector or a multi-vector to stored ones. A higher value is better.
+//! The similarity of a vector of any kind to stored ones. A higher value is better.
 
 use liveshard_index::{MultiQuery, compute_max_sim, compute_score};
-use liveshard_model::{Distance, Vector};
+use liveshard_model::{Distance, SparseVector, Vector};
 
 /// The approximate cost of one multiplication and addition.
 const DENSE_TERM_COST_NS: f64 = 0.06;
+const SPARSE_TERM_COST_NS: f64 = 1.0;
 const MULTI_TERM_COST_NS: f64 = 0.02;
 
 pub(crate) enum Scorer {
     Dense(Distance, Vector),
     Multi(MultiQuery),
+    Sparse(Vector),
 }
 
 impl Scorer {
@@ -17,6 +19,7 @@ impl Scorer {
     pub fn new(distance: Distance, vector: &Vector) -> Self {
         match vector.is_multi() {
             true => Self::Multi(MultiQuery::new(distance, vector)),
+            false if vector.as_sparse().is_some() => Self::Sparse(vector.clone()),
             false => Self::Dense(distance, vector.clone()),
         }
     }
@@ -33,6 +36,7 @@ impl Scorer {
     pub fn estimate_cost_ns(&self) -> f64 {
         match self {
             Self::Dense(..) => DENSE_TERM_COST_NS,
+            Self::Sparse(_) => SPARSE_TERM_COST_NS,
             Self::Multi(query) => query.count_lanes() as f64 * MULTI_TERM_COST_NS,
         }
     }
@@ -41,6 +45,10 @@ impl Scorer {
         match self {
             Self::Dense(distance, vector) => {
                 convert_to_similarity(*distance, compute_score(*distance, vector, components))
+            }
+            Self::Sparse(words) => {
+                let [query, vector] = [words, components].map(SparseVector::from_words);
+                liveshard_sparse_index::compute_score(query, vector).unwrap_or(0.0)
             }
             Self::Multi(query) => compute_max_sim(query, components),
         }

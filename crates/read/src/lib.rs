@@ -1,6 +1,7 @@
 //! Linearizable reads that cover each shard exactly once (G2, G9).
 
 mod batch_tasks;
+mod collection_size;
 mod delegate_choice;
 mod delegation;
 mod fan_out;
@@ -31,6 +32,7 @@ mod sparse_search;
 mod text_search;
 mod view_loads;
 
+pub use collection_size::measure_collection;
 pub use delegation::register_delegate_handler;
 pub use fan_out::read_shards;
 pub use groups::query_groups;

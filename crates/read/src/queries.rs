@@ -6,8 +6,8 @@ use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use liveshard_index::SearchScope;
 use liveshard_model::{
     Condition, Distance, ExampleScoring, Examples, NamedVectors, Projection, QueryRequest,
-    QueryTarget, Result, ScoredRecord, ScrollRequest, SearchEffort, Vector, VectorInput,
-    VectorParams,
+    QueryTarget, Result, ScoredRecord, ScrollRequest, SearchEffort, SparseParams, Vector,
+    VectorInput, VectorParams,
     limits::{self, ResultSize},
 };
 use liveshard_query::{
@@ -174,7 +174,8 @@ pub(crate) async fn execute_queries(
         if let Some(params) = params.sparse {
             let search_bytes = estimate_copy_bytes(&request.filter, &request.projection);
             reserve_memory(2 * (search_bytes + size_of_val(&*vector))).await?;
-            sparse_pages.push((index, request.offset));
+            let reranking = MmrReranking::plan_candidates(&mut request);
+            sparse_pages.push((index, request.offset, reranking));
             sparse_searches.push(SparseSearch::new(request, vector, params));
             continue;
         }
@@ -204,8 +205,14 @@ pub(crate) async fn execute_queries(
     let sparse_rankings = run_sparse_searches(&executor.reader, resolved, sparse_searches);
     let (rankings, sparse_rankings) =
         futures::try_join!(dense_rankings.map(Option::transpose), sparse_rankings)?;
-    for ((index, offset), hits) in sparse_pages.into_iter().zip(sparse_rankings) {
-        results[index].extend(hits.into_iter().skip(offset));
+    for ((index, offset, reranking), hits) in sparse_pages.into_iter().zip(sparse_rankings) {
+        results[index] = match reranking {
+            None => Vec::from_iter(hits.into_iter().skip(offset)),
+            Some(reranking) => {
+                let params = VectorParams::from_sparse(SparseParams { has_idf: false });
+                Box::pin(reranking.select_hits(&executor.reader.runtime, hits, params)).await?
+            }
+        };
     }
     let Some(rankings) = rankings else {
         return Ok(results);
@@ -410,7 +417,7 @@ async fn query_by_examples(
         effort: request.effort,
         projection,
     };
-    let effort = if params.is_multi {
+    let effort = if !params.is_single_dense() {
         SearchEffort::Exact
     } else {
         request.effort

@@ -10,6 +10,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 
 use crate::{
+    collection_size::MeasureSize,
     in_flight_limit::InFlightLimit,
     operations::{
         CollectStatistics, Count, CountFacets, CountFrequentFacets, CountUuidFacets, FindIds,
@@ -61,6 +62,7 @@ impl ShardReader {
         reader.register_operation::<SearchByExamples>();
         reader.register_operation::<SearchSparse>();
         reader.register_operation::<SearchText>();
+        reader.register_operation::<MeasureSize>();
         reader.register_operation::<FindIds>();
         reader.register_operation::<FindVersions>();
         reader.register_operation::<CollectStatistics>();

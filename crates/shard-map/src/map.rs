@@ -8,9 +8,9 @@ use std::{
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
-    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, GlobalShardId,
-    MapVersion, MigrationLock, NameBinding, NodeId, RecoveryHistory, ReplicaId, RestoreId, Result,
-    SnapshotId, TransferId,
+    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionConfig, CollectionId,
+    CollectionView, Error, GlobalShardId, MapVersion, MigrationLock, NameBinding, NodeId,
+    RecoveryHistory, ReplicaId, RestoreId, Result, SnapshotId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,16 @@ pub(crate) struct LastIds {
 pub(crate) fn allocate_id(last_id: &mut u64) -> u64 {
     *last_id += 1;
     *last_id
+}
+
+impl CollectionView for Collection {
+    fn get_id(&self) -> CollectionId {
+        self.id
+    }
+
+    fn get_config(&self) -> &CollectionConfig {
+        &self.config
+    }
 }
 
 impl ShardMap {

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
     ClusterVersion, CollectionId, Error, GlobalShardId, NodeId, PayloadSchema, ReplicaCondition,
-    RestoreId, RestoreInput, RestoreOptions, Result, ShardId, SnapshotScope, validate_name,
+    RestoreId, RestoreInput, RestoreOptions, Result, ShardId, SnapshotScope,
+    check_strict_mode_support, validate_name,
 };
 use liveshard_read::{CollectStatistics, read_shards};
 use liveshard_routing::{ResolvedCollection, read_current_map};
@@ -158,6 +159,7 @@ async fn plan_destination(
         let mut request = index.to_create_request();
         request.replication_factor = options.replication_factor.or(request.replication_factor);
         request.validate_for_restore()?;
+        check_strict_mode_support(&request.tuning, map.cluster_version)?;
         let command = restores.cluster.plan_collection(name, request).await?;
         let Command::CreateCollection { placement, .. } = &command else {
             unreachable!("the planner returned {command:?}, expected CreateCollection");

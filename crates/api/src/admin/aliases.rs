@@ -3,9 +3,10 @@
 use liveshard_model::{Alias, AliasOperation, Result, Service};
 use qdrant_client::qdrant::{self as proto, alias_operations::Action};
 
-use crate::errors::require_field;
+use crate::{client_context::check_read_access, errors::require_field};
 
-/// Lists the aliases of `collection_name`, or all aliases if it is `None`.
+/// Lists the aliases of `collection_name`, or all aliases if it is `None`. The client must have access
+/// to both names of an alias.
 pub async fn list_aliases(
     service: &dyn Service,
     collection_name: Option<&str>,
@@ -15,6 +16,11 @@ pub async fn list_aliases(
         .await?
         .into_iter()
         .filter(|alias| collection_name.is_none_or(|name| alias.collection_name == name))
+        .filter(|alias| {
+            [&alias.alias_name, &alias.collection_name]
+                .iter()
+                .all(|name| check_read_access(name).is_ok())
+        })
         .map(|alias| proto::AliasDescription {
             alias_name: alias.alias_name,
             collection_name: alias.collection_name,

@@ -149,7 +149,7 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
         optimizer_config: Some(optimizer_config),
         wal_config: Some(wal_config),
         quantization_config: tuning.quantization.unwrap_or_default().pop(),
-        strict_mode_config: None,
+        strict_mode_config: tuning.strict_mode,
         metadata: convert_metadata(&decode_metadata(tuning.metadata))?,
         rescoring_strategy: tuning.rescoring_strategy,
     })

@@ -15,13 +15,13 @@ use super::tuning::{
     CollectionTuning, Metadata, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
 };
 use crate::errors::{SHARD_KEYS, build_unsupported_error, reject_feature};
+use crate::{client_context::check_read_access, strict_mode::validate_limits};
 
 /// `metadata` replaces `request.metadata`, here and in [`update_collection`].
 pub fn convert_creation(
     request: proto::CreateCollection,
     metadata: Metadata,
 ) -> Result<CreateCollection> {
-    reject_strict_mode(request.strict_mode_config)?;
     let is_custom_sharding = request
         .sharding_method
         .is_some_and(|method| method != proto::ShardingMethod::Auto as i32);
@@ -68,6 +68,10 @@ pub fn convert_creation(
         wal_config: request.wal_config,
         quantization: request.quantization_config.map(|config| vec![config]),
         rescoring_strategy: request.rescoring_strategy,
+        strict_mode: request
+            .strict_mode_config
+            .map(validate_limits)
+            .transpose()?,
         metadata: encode_metadata(metadata, false),
     })?;
     Ok(CreateCollection {
@@ -104,7 +108,6 @@ pub async fn update_collection(
     request: proto::UpdateCollection,
     metadata: Metadata,
 ) -> Result<()> {
-    reject_strict_mode(request.strict_mode_config)?;
     let name = request.collection_name;
     let vector_diffs = match request.vectors_config.and_then(|vectors| vectors.config) {
         Some(vectors_config_diff::Config::Params(diff)) => [(String::new(), diff)].into(),
@@ -150,6 +153,10 @@ pub async fn update_collection(
             .quantization_config
             .and_then(convert_quantization_diff),
         rescoring_strategy: request.rescoring_strategy,
+        strict_mode: request
+            .strict_mode_config
+            .map(validate_limits)
+            .transpose()?,
         metadata: encode_metadata(metadata, true),
         ..Default::default()
     })?;
@@ -172,11 +179,11 @@ pub async fn has_collection(service: &dyn Service, name: &str) -> Result<bool> {
     }
 }
 
-fn reject_strict_mode(strict_mode: Option<proto::StrictModeConfig>) -> Result<()> {
-    reject_feature(
-        strict_mode.is_some_and(|config| config.enabled()),
-        "strict mode",
-    )
+/// Omits the collections that the client may not read.
+pub async fn list_collections(service: &dyn Service) -> Result<Vec<String>> {
+    let mut names = service.list_collections().await?;
+    names.retain(|name| check_read_access(name).is_ok());
+    Ok(names)
 }
 
 fn convert_datatype(datatype: Option<i32>) -> Result<Datatype> {

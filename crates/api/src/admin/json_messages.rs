@@ -53,7 +53,7 @@ map_messages! {
     proto::CollectionWarning { message }
     proto::CollectionConfig {
         params, hnsw_config, optimizer_config, wal_config, quantization_config,
-        rescoring_strategy in RESCORING_STRATEGY,
+        strict_mode_config, rescoring_strategy in RESCORING_STRATEGY,
     }
     proto::CollectionParams {
         vectors_config as "vectors", shard_number, sharding_method in SHARDING_METHOD,
@@ -102,8 +102,17 @@ map_messages! {
     proto::PayloadSchemaInfo { data_type in SCHEMA_TYPE, params, points }
 
     proto::MultiVectorConfig { comparator in COMPARATOR }
-    // This is read only as far as is necessary to reject it.
-    proto::StrictModeConfig { enabled }
+    proto::StrictModeConfig {
+        enabled, max_query_limit, max_timeout, unindexed_filtering_retrieve,
+        unindexed_filtering_update, require_tenant_filter, search_max_hnsw_ef, search_allow_exact,
+        search_max_oversampling, upsert_max_batchsize, search_max_batchsize,
+        max_collection_vector_size_bytes, read_rate_limit, write_rate_limit,
+        max_collection_payload_size_bytes, max_points_count, filter_max_conditions,
+        condition_max_size, multivector_config, sparse_config, max_payload_index_count,
+        max_resident_memory_percent,
+    }
+    proto::StrictModeMultivector { max_vectors }
+    proto::StrictModeSparse { max_length }
 
     proto::ChangeAliases { actions }
     proto::CreateAlias { collection_name, alias_name }
@@ -138,6 +147,8 @@ map_variants! {
 }
 
 map_wrappers! {
+    proto::StrictModeMultivectorConfig { multivector_config }
+    proto::StrictModeSparseConfig { sparse_config }
     proto::VectorsConfig { config }
     proto::VectorParamsMap { map }
     proto::VectorsConfigDiff { config }

@@ -18,6 +18,7 @@ use super::{
     tuning::{decode_tuning, encode_tuning},
 };
 use crate::errors::{build_unsupported_error, reject_feature, require_field};
+use crate::strict_mode::{Request, admit_request};
 
 pub const FIELD_TYPE: &[&str] = &[
     "keyword", "integer", "float", "geo", "text", "bool", "datetime", "uuid",
@@ -192,7 +193,19 @@ pub async fn create_index(
 ) -> Result<()> {
     let name = request.collection_name.clone();
     let (key, schema) = convert_index(request)?;
-    service.set_payload_index(&name, key, Some(schema)).await
+    set_index(service, &name, key, Some(schema)).await
+}
+
+pub async fn set_index(
+    service: &dyn Service,
+    name: &str,
+    key: JsonPath,
+    schema: Option<FieldSchema>,
+) -> Result<()> {
+    if schema.is_some() {
+        admit_request(service, name, Request::IndexCreation(&key)).await?;
+    }
+    service.set_payload_index(name, key, schema).await
 }
 
 pub fn convert_index(

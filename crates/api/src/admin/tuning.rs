@@ -35,6 +35,8 @@ pub struct CollectionTuning {
     pub wal_config: Option<proto::WalConfigDiff>,
     pub quantization: Option<StoredQuantization>,
     pub rescoring_strategy: Option<i32>,
+    /// `liveshard_model::find_strict_mode` reads it.
+    pub strict_mode: Option<proto::StrictModeConfig>,
     /// The result of [`encode_metadata`].
     pub metadata: Metadata,
 }
@@ -65,7 +67,7 @@ map_messages! {
     CollectionTuning {
         has_vector_map, vectors, params, sharding_method in SHARDING_METHOD, hnsw_config,
         optimizer_config, wal_config, quantization, rescoring_strategy in RESCORING_STRATEGY,
-        metadata, sparse_vectors,
+        metadata, sparse_vectors, strict_mode,
     }
     VectorTuning { hnsw_config, quantization, on_disk, memory in MEMORY, datatype in DATATYPE }
 }

@@ -23,11 +23,15 @@ use tonic::{
 };
 use tonic_prost::ProstEncoder;
 
-use super::element_limits::{MAX_MESSAGE_DEPTH, check_element_counts, find_integer_field};
+use super::element_limits::{
+    MAX_MESSAGE_DEPTH, check_element_counts, find_integer_field, find_text_field,
+};
 use crate::{
+    client_context::ClientContext,
     errors::{RETRY_AFTER_SECONDS, abbreviate_message, build_parse_error},
     requests::run_conversion,
     server::MessageTimeout,
+    server::{Access, Grant},
 };
 
 /// A smaller message needs little memory, whatever its elements are.
@@ -66,6 +70,12 @@ where
             {
                 TIMEOUT_SECONDS.check_value(seconds as usize)?;
                 let _ = timeout.set(Duration::from_secs(seconds));
+                ClientContext::read_current(|client| {
+                    *client.timeout.get_or_init(|| Duration::from_secs(seconds))
+                })?;
+            }
+            if descriptor.name() != "HealthCheckRequest" {
+                check_collection_access(descriptor, &message)?;
             }
             handler(decode_message(descriptor, message).await?).await
         };
@@ -78,6 +88,18 @@ where
         .unary(service, request)
         .await
         .map(Body::new)
+}
+
+/// The guard has checked every other kind of grant.
+fn check_collection_access(descriptor: &MessageDescriptor, message: &[u8]) -> Result<()> {
+    ClientContext::read_current(|client| match (&client.grant, client.access) {
+        (Grant::Collections(_), Access::Collection(_)) => {
+            let field = descriptor.get_field_by_name("collection_name");
+            let name = field.and_then(|field| find_text_field(message, field.number()));
+            client.grant.check_access(client.access, name)
+        }
+        _ => Ok(()),
+    })?
 }
 
 async fn decode_message<I: Message + Default + 'static>(
@@ -157,6 +179,15 @@ pub fn encode_error(error: Error) -> Status {
         Error::Unavailable(_) => Code::Unavailable,
         Error::UnknownOutcome(_) => Code::DeadlineExceeded,
         Error::Internal(_) => Code::Internal,
+        Error::Forbidden(_) => Code::PermissionDenied,
+        Error::RateLimited {
+            message,
+            retry_after_seconds,
+        } => {
+            let mut status = build_status(Code::ResourceExhausted, message, false);
+            (status.metadata_mut()).insert("retry-after", retry_after_seconds.into());
+            return status;
+        }
     };
     build_status(
         code,

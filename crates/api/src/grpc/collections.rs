@@ -19,7 +19,7 @@ pub async fn list_collections(
     service: &dyn Service,
     _: proto::ListCollectionsRequest,
 ) -> Result<proto::ListCollectionsResponse> {
-    let names = service.list_collections().await?;
+    let names = collections::list_collections(service).await?;
     Ok(proto::ListCollectionsResponse {
         collections: names
             .into_iter()

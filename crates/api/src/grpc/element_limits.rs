@@ -36,17 +36,31 @@ pub fn check_element_counts(descriptor: &MessageDescriptor, message: &[u8]) -> R
 }
 
 /// Returns the last value of the top-level integer field with `field_number`.
-pub fn find_integer_field(mut message: &[u8], field_number: u32) -> Option<u64> {
+pub fn find_integer_field(message: &[u8], field_number: u32) -> Option<u64> {
+    decode_varint(&mut find_last_value(
+        message,
+        field_number,
+        WireType::Varint,
+    )?)
+    .ok()
+}
+
+/// Like `find_integer_field`, for a string.
+pub fn find_text_field(message: &[u8], field_number: u32) -> Option<&str> {
+    let mut value = find_last_value(message, field_number, WireType::LengthDelimited)?;
+    let length = decode_varint(&mut value).ok()?;
+    str::from_utf8(value.get(..length.try_into().ok()?)?).ok()
+}
+
+/// Returns `message` from the last value of a field, which is the one that a decoder keeps.
+fn find_last_value(mut message: &[u8], field_number: u32, field_type: WireType) -> Option<&[u8]> {
     let mut value = None;
     while !message.is_empty() {
-        match decode_key(&mut message).ok()? {
-            (number, WireType::Varint) if number == field_number => {
-                value = Some(decode_varint(&mut message).ok()?);
-            }
-            (number, wire_type) => {
-                skip_field(wire_type, number, &mut message, DecodeContext::default()).ok()?;
-            }
+        let (number, wire_type) = decode_key(&mut message).ok()?;
+        if (number, wire_type) == (field_number, field_type) {
+            value = Some(message);
         }
+        skip_field(wire_type, number, &mut message, DecodeContext::default()).ok()?;
     }
     value
 }

@@ -7,6 +7,7 @@ mod filters;
 mod formulas;
 mod introspection;
 mod legacy_queries;
+mod matrix;
 mod payload_encoding;
 mod points;
 mod queries;
@@ -38,9 +39,10 @@ pub async fn serve_grpc(
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let routes = routes::build_router(&service).into();
-    let routes = introspection::add_introspection_services(routes, service, shutdown.clone())
-        .map_err(io::Error::other)?;
-    let router = Protocol::Grpc.guard_routes(routes.into_axum_router(), server.clone());
+    let routes =
+        introspection::add_introspection_services(routes, service.clone(), shutdown.clone())
+            .map_err(io::Error::other)?;
+    let router = Protocol::Grpc.guard_routes(routes.into_axum_router(), server.clone(), service);
     serve_connections(listener, Protocol::Grpc, router, server, shutdown).await;
     Ok(())
 }

@@ -20,6 +20,7 @@ use crate::{
         UpdateMode, build_payload_merge, build_payload_replacement, build_upsert, parse_paths,
         run_conversion,
     },
+    writes::run_write,
 };
 
 /// A larger request is converted on a blocking thread.
@@ -76,7 +77,7 @@ async fn apply_operation(
 ) -> Result<PointsOperationResponse> {
     let is_large = count_converted_points(&operation) > MAX_INLINE_POINT_COUNT;
     let write = run_conversion(is_large, || decode_operation(operation)).await?;
-    let operation_id = service.write_points(name, write).await?;
+    let operation_id = run_write(service, name, write).await?;
     Ok(build_response(Some(operation_id), wait))
 }
 
@@ -91,9 +92,12 @@ pub async fn apply_batch(
     let point_count: usize = operations.iter().map(count_converted_points).sum();
     let convert = || operations.into_iter().map(decode_operation).collect();
     let writes = run_conversion(point_count > MAX_INLINE_POINT_COUNT, convert).await?;
-    let operation_id = service
-        .write_points(&request.collection_name, WriteRequest::Batch(writes))
-        .await?;
+    let operation_id = run_write(
+        service,
+        &request.collection_name,
+        WriteRequest::Batch(writes),
+    )
+    .await?;
     let result = build_response(Some(operation_id), request.wait).result;
     Ok(proto::UpdateBatchResponse {
         result: result.as_slice().repeat(operation_count),

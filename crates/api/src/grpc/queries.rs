@@ -120,6 +120,8 @@ fn decode_query(mut request: proto::QueryPoints) -> Result<Query> {
     )?;
     let prefetches = request.prefetch.into_iter().map(decode_prefetch);
     let lookup_from = request.lookup_from.map(decode_input_lookup).transpose()?;
+    let oversampling = (request.params.as_ref())
+        .and_then(|params| Some(params.quantization?.oversampling? as f32));
     let idf_corpus = (request.params.as_mut()).and_then(|params| params.idf.take()?.corpus);
     let request = QueryRequest {
         target: request
@@ -146,6 +148,7 @@ fn decode_query(mut request: proto::QueryPoints) -> Result<Query> {
         request,
         prefetches: prefetches.collect::<Result<_>>()?,
         lookup_from,
+        oversampling,
     })
 }
 

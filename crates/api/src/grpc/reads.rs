@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     errors::{SHARD_KEYS, reject_feature},
-    reads::run_scroll,
+    reads::{run_count, run_facets, run_retrieval, run_scroll},
     requests::{DEFAULT_LIMIT, parse_paths},
 };
 
@@ -30,13 +30,13 @@ pub async fn retrieve_points(
         request.with_vectors,
         PayloadSelector::None,
     )?;
-    let records = service
-        .retrieve_points(
-            &request.collection_name,
-            decode_ids(request.ids)?,
-            projection,
-        )
-        .await?;
+    let records = run_retrieval(
+        service,
+        &request.collection_name,
+        decode_ids(request.ids)?,
+        projection,
+    )
+    .await?;
     Ok(PointsResponse {
         result: encode_records(records).await?,
         ..Default::default()
@@ -73,9 +73,7 @@ pub async fn count_points(
 ) -> Result<proto::CountResponse> {
     reject_feature(request.shard_key_selector.is_some(), SHARD_KEYS)?;
     let filter = decode_optional_filter(request.filter)?;
-    let count = service
-        .count_points(&request.collection_name, filter)
-        .await?;
+    let count = run_count(service, &request.collection_name, filter, request.exact).await?;
     Ok(proto::CountResponse {
         result: Some(proto::CountResult { count }),
         ..Default::default()
@@ -92,9 +90,7 @@ pub async fn count_facets(
         filter: decode_optional_filter(request.filter)?,
         limit: request.limit.map_or(DEFAULT_LIMIT, |limit| limit as usize),
     };
-    let hits = service
-        .count_facets(&request.collection_name, facets)
-        .await?;
+    let hits = run_facets(service, &request.collection_name, facets, request.exact).await?;
     let hits = hits.into_iter().map(|hit| proto::FacetHit {
         value: Some(proto::FacetValue {
             variant: Some(match hit.value {

@@ -14,11 +14,11 @@ use tonic::service::Routes;
 use super::{
     QDRANT_DESCRIPTORS,
     call::{encode_error, serve_call},
-    collections, legacy_queries, points, queries, reads, snapshots,
+    collections, legacy_queries, matrix, points, queries, reads, snapshots,
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE,
-    errors::{DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, build_unsupported_error},
+    errors::{NODE_SNAPSHOTS, SHARD_KEYS, build_unsupported_error},
     server::MAX_PUBLIC_BODY_BYTES,
 };
 
@@ -28,8 +28,6 @@ const UNSUPPORTED_METHODS: &[(&str, &str)] = &[
     ("Collections/CreateShardKey", SHARD_KEYS),
     ("Collections/DeleteShardKey", SHARD_KEYS),
     ("Collections/ListShardKeys", SHARD_KEYS),
-    ("Points/SearchMatrixPairs", DISTANCE_MATRICES),
-    ("Points/SearchMatrixOffsets", DISTANCE_MATRICES),
     ("Snapshots/CreateFull", NODE_SNAPSHOTS),
     ("Snapshots/ListFull", NODE_SNAPSHOTS),
     ("Snapshots/DeleteFull", NODE_SNAPSHOTS),
@@ -86,6 +84,8 @@ pub fn build_router(service: &Arc<dyn Service>) -> Router {
         "Points/Scroll" => reads::scroll_points;
         "Points/Count" => reads::count_points;
         "Points/Facet" => reads::count_facets;
+        "Points/SearchMatrixPairs" => matrix::list_pairs;
+        "Points/SearchMatrixOffsets" => matrix::list_offsets;
         "Points/Query" => queries::query_points;
         "Points/QueryBatch" => queries::query_batch;
         "Points/QueryGroups" => queries::query_groups;

@@ -18,7 +18,7 @@ use crate::admin::{
 };
 
 pub async fn list_collections(call: Call) -> Result<Value> {
-    let names = call.service.list_collections().await?;
+    let names = collections::list_collections(&*call.service).await?;
     let collections: Value = names.iter().map(|name| json!({"name": name})).collect();
     Ok(json!({"collections": collections}))
 }
@@ -105,7 +105,7 @@ async fn set_index(
     let status = parse_update_status(call)?;
     let (service, name) = (&call.service, call.get_collection_name());
     match call.parse_migration_token()? {
-        None => service.set_payload_index(name, key, schema).await?,
+        None => payload_indexes::set_index(&**service, name, key, schema).await?,
         Some(token) => {
             service
                 .set_payload_index_with_token(name, key, schema, token)

@@ -9,6 +9,7 @@ pub mod dry_run;
 mod filters;
 mod formulas;
 mod geo_areas;
+mod matrix;
 mod migrations;
 mod monitoring;
 #[cfg(test)]
@@ -62,9 +63,9 @@ pub async fn serve_rest(
         .compress_when(SizeAbove::new(MIN_COMPRESSED_RESPONSE_BYTES).and(
             NotForContentType::const_new(snapshots::ARCHIVE_CONTENT_TYPE),
         ));
-    let router = routes::build_router(server.clone()).with_state(service);
+    let router = routes::build_router(server.clone()).with_state(service.clone());
     let router = Protocol::Rest
-        .guard_routes(router.layer(compression), server.clone())
+        .guard_routes(router.layer(compression), server.clone(), service)
         // The guard refuses the other encodings, with a message.
         .layer(RequestDecompressionLayer::new().pass_through_unaccepted(true))
         .layer(MapRequestLayer::new(RawBody::attach_extension));

@@ -1,4 +1,4 @@
-//! Compares the served OpenAPI document with the router.
+//! Compares the served OpenAPI document and the access tests with the router.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,12 @@ fn is_qdrant_path(path: &str) -> bool {
             | ["cluster", "peer", _]
             | ["collections", _]
             | ["collections", _, "aliases" | "cluster" | "exists" | "facet"]
-            | ["collections", _, "index" | "points" | "snapshots", ..]
+            | [
+                "collections",
+                _,
+                "index" | "points" | "snapshots" | "vectors",
+                ..
+            ]
             | ["collections", _, "shards", _, "snapshots", ..]
     )
 }
@@ -73,5 +78,21 @@ fn document_lists_exactly_the_routes_that_qdrant_lacks() {
     assert_eq!(
         documented_routes, expected_routes,
         "update assets/openapi.yaml"
+    );
+}
+
+/// `tests/protocol/tokens.rs` sends each listed request with each kind of credential.
+#[test]
+fn access_tests_list_every_route() {
+    let lines = include_str!("../../tests/protocol/route_access.txt").lines();
+    let tested_routes = lines.filter_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+        [_, method, path] if method != "GRPC" => Some((path.to_owned(), method.to_lowercase())),
+        _ => None,
+    });
+    let (tested_routes, routes) = (BTreeSet::from_iter(tested_routes), list_routes());
+    let differences = Vec::from_iter(routes.symmetric_difference(&tested_routes));
+    assert!(
+        differences.is_empty(),
+        "update route_access.txt: {differences:?}"
     );
 }

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     errors::{SHARD_KEYS, reject_feature, require_field},
     requests::{UpdateMode, build_payload_merge, build_payload_replacement, build_upsert},
+    writes::run_write,
 };
 
 #[derive(Clone, Serialize)]
@@ -38,7 +39,7 @@ async fn write_points(call: &Call, request: WriteRequest) -> Result<UpdateResult
     let status = parse_update_status(call)?;
     let (service, name) = (&call.service, call.get_collection_name());
     let operation_id = match call.parse_migration_token()? {
-        None => service.write_points(name, request).await?,
+        None => run_write(&**service, name, request).await?,
         Some(token) => {
             service
                 .write_points_with_token(name, request, token)

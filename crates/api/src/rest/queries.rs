@@ -141,6 +141,12 @@ struct SearchParams {
     exact: Option<bool>,
     hnsw_ef: Option<u64>,
     idf: Option<IdfScope>,
+    quantization: Option<QuantizationParams>,
+}
+
+#[derive(Deserialize)]
+struct QuantizationParams {
+    oversampling: Option<f32>,
 }
 
 /// The corpus, or `None` for `"global"`.
@@ -198,6 +204,7 @@ pub fn decode_query(body: QueryBody) -> Result<Query> {
     let prefetches = unwrap_optional(body.prefetch).into_iter();
     Ok(Query {
         request,
+        oversampling: params.quantization.and_then(|params| params.oversampling),
         prefetches: prefetches.map(decode_prefetch).collect::<Result<_>>()?,
         lookup_from: body.lookup_from.map(|body| body.lookup),
     })

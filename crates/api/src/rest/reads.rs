@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     errors::{SHARD_KEYS, reject_feature},
-    reads::run_scroll,
+    reads::{run_count, run_facets, run_retrieval, run_scroll},
     requests::{DEFAULT_LIMIT, parse_uuid},
 };
 
@@ -31,10 +31,7 @@ pub async fn get_point(call: Call) -> Result<RecordBody> {
         payload: PayloadSelector::All,
         vectors: VectorSelector::All,
     };
-    let records = call
-        .service
-        .retrieve_points(name, vec![id], projection)
-        .await?;
+    let records = run_retrieval(&*call.service, name, vec![id], projection).await?;
     (encode_records(records).await?.pop())
         .ok_or_else(|| Error::NotFound(format!("point {id} does not exist in collection `{name}`")))
 }
@@ -55,14 +52,13 @@ pub async fn retrieve_points(mut call: Call) -> Result<Vec<RecordBody>> {
         payload: unwrap_optional(body.with_payload),
         vectors: unwrap_optional(body.with_vector),
     };
-    let records = call
-        .service
-        .retrieve_points(
-            call.get_collection_name(),
-            unwrap_list(body.ids),
-            projection,
-        )
-        .await?;
+    let records = run_retrieval(
+        &*call.service,
+        call.get_collection_name(),
+        unwrap_list(body.ids),
+        projection,
+    )
+    .await?;
     encode_records(records).await
 }
 
@@ -115,22 +111,27 @@ pub async fn scroll_points(mut call: Call) -> Result<impl Serialize> {
 pub async fn count_points(mut call: Call) -> Result<Value> {
     #[derive(Deserialize)]
     struct CountBody {
+        exact: Option<bool>,
         filter: Option<Wire<Filter>>,
         shard_key: Option<IgnoredAny>,
     }
 
     let body: CountBody = call.parse_body().await?;
     reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    let count = call
-        .service
-        .count_points(call.get_collection_name(), unwrap_optional(body.filter))
-        .await?;
+    let count = run_count(
+        &*call.service,
+        call.get_collection_name(),
+        unwrap_optional(body.filter),
+        body.exact,
+    )
+    .await?;
     Ok(json!({"count": count}))
 }
 
 pub async fn count_facets(mut call: Call) -> Result<impl Serialize> {
     #[derive(Deserialize)]
     struct FacetBody {
+        exact: Option<bool>,
         key: Wire<JsonPath>,
         filter: Option<Wire<Filter>>,
         limit: Option<usize>,
@@ -150,10 +151,13 @@ pub async fn count_facets(mut call: Call) -> Result<impl Serialize> {
         filter: unwrap_optional(body.filter),
         limit: body.limit.unwrap_or(DEFAULT_LIMIT),
     };
-    let hits = call
-        .service
-        .count_facets(call.get_collection_name(), request)
-        .await?;
+    let hits = run_facets(
+        &*call.service,
+        call.get_collection_name(),
+        request,
+        body.exact,
+    )
+    .await?;
     let hits = hits.into_iter().map(|hit| HitBody {
         value: Wire(hit.value),
         count: hit.point_count,

@@ -85,13 +85,22 @@ pub fn encode_error(error: &Error, time: f64) -> Response {
         Error::OutOfRange(_) => StatusCode::UNPROCESSABLE_ENTITY,
         Error::NotFound(_) => StatusCode::NOT_FOUND,
         Error::AlreadyExists(_) => StatusCode::CONFLICT,
-        Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+        Error::Forbidden(_) => StatusCode::FORBIDDEN,
+        Error::Overloaded(_) | Error::RateLimited { .. } => StatusCode::TOO_MANY_REQUESTS,
         Error::DiskFull(_) => StatusCode::INSUFFICIENT_STORAGE,
         Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         Error::UnknownOutcome(_) => StatusCode::GATEWAY_TIMEOUT,
         Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
     };
-    build_error_response(status, error.to_string(), time)
+    let mut response = build_error_response(status, error.to_string(), time);
+    if let Error::RateLimited {
+        retry_after_seconds,
+        ..
+    } = *error
+    {
+        (response.headers_mut()).insert(header::RETRY_AFTER, retry_after_seconds.into());
+    }
+    response
 }
 
 pub fn build_error_response(status: StatusCode, message: String, time: f64) -> Response {

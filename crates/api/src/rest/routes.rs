@@ -12,7 +12,7 @@ use liveshard_model::Service;
 use serde_json::{Value, json};
 
 use super::{
-    assets, backups, cluster, collections, migrations, monitoring, operator,
+    assets, backups, cluster, collections, matrix, migrations, monitoring, operator,
     points::{self, Operation::*, apply_operation},
     queries::{
         self, decode_discovery, decode_query, decode_recommendation, decode_search, run_batch,
@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE, Server,
-    errors::{DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, build_unsupported_error},
+    errors::{NODE_SNAPSHOTS, SHARD_KEYS, build_unsupported_error},
     server::LIVENESS_TEXT,
 };
 
@@ -38,10 +38,6 @@ const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ("/cluster/telemetry", "telemetry"),
     ("/cluster/recover", "manual consensus recovery"),
     ("/collections/{name}/optimizations", "optimization reports"),
-    (
-        "/collections/{name}/points/search/matrix",
-        DISTANCE_MATRICES,
-    ),
     ("/collections/{name}/shards/delete", SHARD_KEYS),
     (
         "/collections/{name}/shards/{id}/snapshot",
@@ -115,6 +111,8 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         POST "/collections/{name}/points/scroll" => reads::scroll_points;
         POST "/collections/{name}/points/count" => reads::count_points;
         POST "/collections/{name}/facet" => reads::count_facets;
+        POST "/collections/{name}/points/search/matrix/pairs" => matrix::list_pairs;
+        POST "/collections/{name}/points/search/matrix/offsets" => matrix::list_offsets;
 
         POST "/collections/{name}/points/query" => queries::query_points;
         POST "/collections/{name}/points/query/batch" => queries::query_batch;

@@ -43,6 +43,12 @@ impl Deadline {
         })
     }
 
+    /// The `timeout` parameter of a REST request.
+    pub fn find_parameter(&self) -> Option<Duration> {
+        self.header_timeout
+            .filter(|_| self.message_timeout.is_none())
+    }
+
     /// Returns the first timeout that expires.
     pub async fn wait_for_expiry(&self) -> Duration {
         let sleep_for = async |timeout: Duration| {

@@ -1,6 +1,10 @@
 //! The middleware that every request of both protocols passes before its handler.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::{
     Router,
@@ -14,19 +18,22 @@ use axum::{
     response::Response,
 };
 use futures::StreamExt;
+use liveshard_model::{Error, Filter, Projection, ScrollRequest, Service};
 use liveshard_runtime::{RequestScope, request_scope::reserve_memory};
+use percent_encoding::percent_decode_str;
 use tonic::Code;
 
 use super::{
     RawBody, Server,
-    access::{Access, get_grpc_access, get_rest_access},
+    access::{get_grpc_access, get_rest_access},
     anonymous::MAX_ANONYMOUS_REQUEST_COUNT,
     body::{BodyKind, BodyMeter},
     browser::check_origin,
     deadline::Deadline,
+    grant::{Access, Credential, Grant},
     response_body::attach_scope,
 };
-use crate::{grpc, monitoring::RequestTimer, rest};
+use crate::{client_context::ClientContext, grpc, monitoring::RequestTimer, rest};
 
 /// How long the body of a refused HTTP/1 request is read and discarded. A client that sends its
 /// whole request before it reads would otherwise see a closed connection instead of the refusal.
@@ -38,10 +45,14 @@ const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 pub(super) enum Refusal {
     #[error("Must provide an API key or an Authorization bearer token")]
     MissingKey,
-    #[error("Invalid API key")]
+    #[error("Invalid API key or JWT")]
     InvalidKey,
-    #[error("Forbidden: this request requires the read-write API key")]
-    ReadOnlyKey,
+    #[error("Invalid JWT: {0}")]
+    InvalidToken(String),
+    #[error("Cannot check the `value_exists` of the JWT: {0}")]
+    UncheckedToken(Error),
+    #[error(transparent)]
+    Forbidden(Error),
     #[error(
         "Forbidden: a server without --api-key refuses requests from web pages of other origins"
     )]
@@ -69,7 +80,7 @@ pub(super) enum Refusal {
     #[error("unsupported Content-Encoding of the request body; expected gzip or identity")]
     ContentEncoding,
     #[error(transparent)]
-    MemoryBudget(#[from] liveshard_model::Error),
+    MemoryBudget(#[from] Error),
     #[error("invalid `timeout`: expected a whole number of seconds that is 1 or larger")]
     InvalidTimeout,
     #[error("invalid grpc-timeout header: expected up to 8 digits and a unit")]
@@ -89,27 +100,49 @@ pub(crate) enum Protocol {
 
 impl Protocol {
     /// Guards the routes that `router` has at this point, and its fallback.
-    pub(crate) fn guard_routes(self, router: Router, server: Arc<Server>) -> Router {
+    pub(crate) fn guard_routes(
+        self,
+        router: Router,
+        server: Arc<Server>,
+        service: Arc<dyn Service>,
+    ) -> Router {
         router.layer(middleware::from_fn(move |request, next| {
-            self.guard_request(server.clone(), request, next)
+            self.guard_request(server.clone(), service.clone(), request, next)
         }))
     }
 
     async fn guard_request(
         self,
         server: Arc<Server>,
+        service: Arc<dyn Service>,
         mut request: Request,
         next: Next,
     ) -> Response {
         let timer = RequestTimer::new(&server.metrics, self, &request);
         let version = request.version();
         let raw_body = request.extensions_mut().remove::<RawBody>();
-        let (refusal, body) = match self.admit_request(&server, &request) {
+        let admission = match self.admit_request(&server, &request) {
+            Ok((
+                access,
+                body_kind,
+                Credential {
+                    grant,
+                    required_point: Some(point),
+                },
+            )) => (Box::pin(require_point(&server, service, *point)).await)
+                .map(|()| (access, body_kind, grant)),
+            admission => admission
+                .map(|(access, body_kind, credential)| (access, body_kind, credential.grant)),
+        };
+        let (refusal, body) = match admission {
             Err(refusal) => (refusal, request.into_body()),
-            Ok((access, body_kind)) => {
+            Ok((access, body_kind, grant)) => {
                 let meter = BodyMeter::attach_meter(server.clone(), body_kind, &mut request);
                 let result = match body_kind {
-                    BodyKind::Buffered => self.run_in_scope(&server, access, request, next).await,
+                    BodyKind::Buffered => {
+                        self.run_in_scope(&server, access, grant, request, next)
+                            .await
+                    }
                     BodyKind::Streamed => run_upload(&server, request, next).await,
                     BodyKind::Public => Ok(next.run(request).await),
                 };
@@ -129,17 +162,26 @@ impl Protocol {
         self,
         server: &Arc<Server>,
         access: Access,
+        grant: Grant,
         mut request: Request,
         next: Next,
     ) -> Result<Response, Refusal> {
         let deadline = Deadline::from_request(self, &mut request)?;
+        let client = ClientContext {
+            grant,
+            access,
+            timeout: deadline
+                .find_parameter()
+                .map_or_else(OnceLock::new, OnceLock::from),
+            usage: server.usage.clone(),
+        };
         let scope = RequestScope::new(&server.runtime);
         let response = tokio::select! {
             biased;
-            response = scope.run_request(next.run(request)) => response,
-            timeout = deadline.wait_for_expiry() => return Err(match access {
-                Access::ReadWrite => Refusal::WriteTimeout(timeout),
-                _ => Refusal::ReadTimeout(timeout),
+            response = scope.run_request(client.run_request(next.run(request))) => response,
+            timeout = deadline.wait_for_expiry() => return Err(match access.is_write() {
+                true => Refusal::WriteTimeout(timeout),
+                false => Refusal::ReadTimeout(timeout),
             }),
         };
         Ok(attach_scope(response, scope, server))
@@ -149,7 +191,7 @@ impl Protocol {
         self,
         server: &Server,
         request: &Request,
-    ) -> Result<(Access, BodyKind), Refusal> {
+    ) -> Result<(Access, BodyKind, Credential), Refusal> {
         let (access, is_streamed) = match self {
             Self::Rest => {
                 // Decompression has removed the header of a gzip body.
@@ -166,16 +208,31 @@ impl Protocol {
             Self::Grpc => (get_grpc_access(request.uri().path()), false),
         };
         let options = &server.options;
-        if access == Access::Public {
-            return Ok((access, BodyKind::Public));
+        let credential: Credential = if access == Access::Public {
+            return Ok((
+                access,
+                BodyKind::Public,
+                Grant::Collections([].into()).into(),
+            ));
         } else if options.api_keys.is_empty() {
             check_origin(request, options.allowed_host_names.as_deref())?;
+            Grant::Manage.into()
         } else {
-            options.api_keys.check_access(request.headers(), access)?;
+            options.api_keys.read_credential(request.headers())?
+        };
+        match (self, &credential.grant, access) {
+            (_, Grant::Manage, _) => Ok(()),
+            // `serve_call` checks the name in the message.
+            (Self::Grpc, Grant::Collections(_), Access::Collection(_)) => Ok(()),
+            (_, grant, _) => grant.check_access(
+                access,
+                find_collection_name(request.uri().path()).as_deref(),
+            ),
         }
+        .map_err(Refusal::Forbidden)?;
         Ok(match is_streamed {
-            true => (access, BodyKind::Streamed),
-            false => (access, BodyKind::Buffered),
+            true => (access, BodyKind::Streamed, credential),
+            false => (access, BodyKind::Buffered, credential),
         })
     }
 
@@ -191,10 +248,11 @@ impl Protocol {
             let _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_body).await;
         }
         let (status, code) = match refusal {
-            Refusal::MissingKey | Refusal::InvalidKey => {
+            Refusal::UncheckedToken(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
+            Refusal::MissingKey | Refusal::InvalidKey | Refusal::InvalidToken(_) => {
                 (StatusCode::UNAUTHORIZED, Code::Unauthenticated)
             }
-            Refusal::ReadOnlyKey | Refusal::CrossOrigin | Refusal::UnknownHost => {
+            Refusal::Forbidden(_) | Refusal::CrossOrigin | Refusal::UnknownHost => {
                 (StatusCode::FORBIDDEN, Code::PermissionDenied)
             }
             Refusal::Connections(_)
@@ -224,6 +282,37 @@ impl Protocol {
                 grpc::build_status(code, refusal.to_string(), is_overloaded).into_http()
             }
         }
+    }
+}
+
+/// Returns the name in a path `/collections/{name}/...`, as the router decodes it.
+fn find_collection_name(path: &str) -> Option<Cow<'_, str>> {
+    let segment = path.strip_prefix("/collections/")?.split('/').next()?;
+    percent_decode_str(segment).decode_utf8().ok()
+}
+
+/// Checks the `value_exists` claim of a JWT.
+async fn require_point(
+    server: &Server,
+    service: Arc<dyn Service>,
+    (name, filter): (String, Filter),
+) -> Result<(), Refusal> {
+    let request = ScrollRequest {
+        filter,
+        start_id: None,
+        limit: 1,
+        projection: Projection::default(),
+    };
+    let scope = RequestScope::new(&server.runtime);
+    match scope
+        .run_request(async move { service.scroll_points(&name, request).await })
+        .await
+    {
+        Ok(page) if !page.records.is_empty() => Ok(()),
+        Ok(_) | Err(Error::NotFound(_)) => Err(Refusal::InvalidToken(
+            "no point matches its `value_exists`".into(),
+        )),
+        Err(error) => Err(Refusal::UncheckedToken(error)),
     }
 }
 

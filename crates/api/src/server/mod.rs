@@ -2,11 +2,13 @@
 
 mod access;
 mod anonymous;
+mod api_keys;
 mod body;
 mod browser;
 mod connections;
 mod corking;
 mod deadline;
+mod grant;
 mod guard;
 mod metered_reader;
 mod raw_body;
@@ -28,14 +30,18 @@ use tokio::sync::{Semaphore, watch};
 
 use self::anonymous::AnonymousClients;
 pub use self::{
-    access::ApiKeys,
+    api_keys::ApiKeys,
     tls::{TlsIdentity, read_pem_file},
 };
 pub(crate) use self::{
-    body::MAX_PUBLIC_BODY_BYTES, connections::serve_connections, deadline::MessageTimeout,
-    guard::Protocol, raw_body::RawBody,
+    body::MAX_PUBLIC_BODY_BYTES,
+    connections::serve_connections,
+    deadline::MessageTimeout,
+    grant::{Access, Grant, Operation},
+    guard::Protocol,
+    raw_body::RawBody,
 };
-use crate::{EventLog, NodeMetrics};
+use crate::{EventLog, NodeMetrics, strict_mode::UsageTable};
 
 pub(crate) const LIVENESS_TEXT: &str = "healthz check passed";
 
@@ -87,6 +93,7 @@ pub struct Server {
     connection_permits: Arc<Semaphore>,
     body_byte_permits: Semaphore,
     anonymous_clients: Arc<AnonymousClients>,
+    usage: Arc<UsageTable>,
 }
 
 impl Server {
@@ -100,6 +107,7 @@ impl Server {
             is_keep_alive_enabled: AtomicBool::new(true),
             metrics: NodeMetrics::new(),
             events: EventLog::default(),
+            usage: Arc::default(),
             runtime,
             options,
         })

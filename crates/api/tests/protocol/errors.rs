@@ -75,7 +75,6 @@ async fn rest_names_unsupported_features() {
         PUT C | {"sparse_vectors":{"s":{"index":{"datatype":"turbo4"}}}} | a `datatype`
         PUT C | {"sharding_method":"custom"} | shard keys
         PUT C | {"vectors":{"size":1,"distance":"Dot","datatype":"turbo8"}} | a `datatype`
-        PATCH C | {"strict_mode_config":{"enabled":true}} | strict mode
         PUT C/index | {"field_name":"a","field_schema":{"type":"text","tokenizer":"code"}} | a `tokenizer`
         PUT C/index | {"field_name":"a","field_schema":{"type":"bool","nested":"b"}} | `nested`
         PUT C/points | {"points":[{"id":1,"vector":{"text":"a","model":"m"}}]} | server-side

@@ -15,4 +15,5 @@ mod recording_service;
 mod security;
 mod snapshot_service;
 mod timeouts;
+mod tokens;
 mod transport;

@@ -148,6 +148,14 @@ impl Service for RecordingService {
             .ok_or(Error::NotFound(name.into()))
     }
 
+    fn find_unlocked_collection(&self, _: &str) -> Option<std::sync::Arc<dyn CollectionView>> {
+        None
+    }
+
+    async fn measure_collection(&self, _: &str) -> Result<CollectionSize> {
+        unreachable!("no collection has strict mode")
+    }
+
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo> {
         let config = self.get_collection_config(name).await?;
         let statistics = Statistics {

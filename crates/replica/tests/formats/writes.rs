@@ -137,6 +137,11 @@ fn responses_and_errors_have_their_golden_bytes() {
         Error::UnknownOutcome,
         Error::Internal,
         Error::DiskFull,
+        Error::Forbidden,
+        |message| Error::RateLimited {
+            message,
+            retry_after_seconds: 1,
+        },
     ];
     assert_golden_variants(constructors.map(|create_error| create_error("text".into())));
 }

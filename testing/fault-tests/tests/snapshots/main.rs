@@ -20,5 +20,6 @@ mod size_limits;
 mod snapshots;
 mod sparse_vectors;
 mod store_faults;
+mod text_indexes;
 mod vector_names;
 mod waits;

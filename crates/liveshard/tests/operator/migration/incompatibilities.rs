@@ -37,7 +37,6 @@ async fn dry_run_lists_every_incompatibility() {
             "sparse_vectors": {"terms": {"index": {"datatype": "turbo4"}}},
             "sharding_method": "custom",
         },
-        "strict_mode_config": {"enabled": true},
     });
     let text_params = json!({"type": "text", "tokenizer": "code"});
     source.info["payload_schema"] = json!({
@@ -58,9 +57,7 @@ async fn dry_run_lists_every_incompatibility() {
         ("vector \"tokens\"", "`datatype`"),
         ("vector \"terms\"", "`datatype`"),
         ("parameter", "shard keys"),
-        ("parameter", "strict mode"),
         ("parameter", "shard_number must be 4096 or smaller"),
-        ("payload index \"title\"", "`tokenizer`"),
         ("payload index \"title\"", "`tokenizer`"),
     ];
     assert_incompatibilities(&harness, &command, &expected).await;
@@ -155,14 +152,14 @@ async fn source_that_forbids_exact_counts_is_copied_and_verified() {
     let harness = Harness::start_cluster(1).await;
     let mut source = MockQdrant::new(&[25]);
     source.info["config"]["strict_mode_config"] =
-        json!({"enabled": true, "search_allow_exact": false});
-    let config = json!({"vectors": {"size": 2, "distance": "Dot"}});
-    harness.fetch_result("PUT /collections/copy", config).await;
+        json!({"enabled": true, "search_allow_exact": false, "upsert_max_batchsize": 2});
+    let limits = source.info["config"]["strict_mode_config"].clone();
     let command = source.start_server().await + " --source-lag-timeout 0s";
-    assert_eq!(
-        run_pass(&harness, &format!("{command} --update")).await,
-        [0, 25, 0, 0]
-    );
+    assert_eq!(run_pass(&harness, &command).await, [0, 25, 0, 0]);
+    let info = harness
+        .fetch_result("GET /collections/copy", json!(null))
+        .await;
+    assert_eq!(info["config"]["strict_mode_config"], limits);
     assert_eq!(
         run_pass(&harness, &format!("{command} --verify")).await,
         [25, 0, 0, 0]

@@ -1,0 +1,198 @@
+"""Each limit of strict mode refuses one request, and admits a similar one."""
+
+from collections.abc import Callable, Iterator
+
+import pytest
+from dev_cluster import DevCluster
+from qdrant_client import QdrantClient, models
+from qdrant_client.common.client_exceptions import ResourceExhaustedResponse
+from reference import build_match_filter, expect_error
+
+Request = Callable[[QdrantClient, str, int], object]
+
+
+def create_points(count: int, first_id: int = 1) -> list[models.PointStruct]:
+    payload = {"shop": "a", "color": "red"}
+    ids = range(first_id, first_id + count)
+    return [models.PointStruct(id=point_id, vector={"": [1]}, payload=payload) for point_id in ids]
+
+
+def upsert_vector(client: QdrantClient, name: str, **vectors: object) -> None:
+    client.upsert(name, [models.PointStruct(id=1, vector=vectors)])
+
+
+def select_filter(excess: int) -> models.Filter:
+    return build_match_filter("color" if excess else "shop", "a")
+
+
+def search_with_params(client: QdrantClient, name: str, **params: object) -> None:
+    stage = models.Prefetch(query=[1], params=models.SearchParams(**params))
+    client.query_points(name, [1], prefetch=stage)
+
+
+@pytest.fixture(name="client", scope="module", params=["rest", "grpc"])
+def connect_one_node(cluster: DevCluster, request: pytest.FixtureRequest) -> Iterator[QdrantClient]:
+    """Each node counts its own rates."""
+    client = cluster.connect_client(0, request.param)
+    yield client
+    client.close()
+
+
+def create_collection(client: QdrantClient, name: str, **limits: object) -> None:
+    multi = models.MultiVectorConfig(comparator="max_sim")
+    vectors = {
+        "": models.VectorParams(size=1, distance="Dot"),
+        "tokens": models.VectorParams(size=1, distance="Dot", multivector_config=multi),
+    }
+    sparse_vectors = {"terms": models.SparseVectorParams()}
+    client.create_collection(name, vectors, sparse_vectors_config=sparse_vectors, shard_number=2)
+    index = models.KeywordIndexParams(type="keyword", is_tenant=True)
+    client.create_payload_index(name, "shop", index)
+    client.upsert(name, create_points(2))
+    set_limits(client, name, enabled=True, **limits)
+
+
+def set_limits(client: QdrantClient, name: str, **limits: object) -> None:
+    client.update_collection(name, strict_mode_config=models.StrictModeConfig(**limits))
+    stored = client.get_collection(name).config.strict_mode_config.model_dump(exclude_none=True)
+    assert stored.items() >= limits.items()
+
+
+# The request exceeds the limit if its last argument is 1.
+CASES: list[tuple[dict, str, Request]] = [
+    ({"max_query_limit": 3}, '"limit"', lambda c, name, n: c.scroll(name, limit=3 + n)),
+    ({"max_query_limit": 3}, '"limit"', lambda c, name, n: c.facet(name, "shop", limit=3 + n)),
+    (
+        {"max_query_limit": 3},
+        '"limit"',
+        lambda c, name, n: c.query_points_groups(name, "shop", limit=3, group_size=1 + n),
+    ),
+    ({"max_timeout": 200}, '"timeout"', lambda c, name, n: c.count(name, timeout=200 + n)),
+    (
+        {"unindexed_filtering_retrieve": False},
+        'Index required but not found for "color"',
+        lambda c, name, n: c.query_points(name, [1], query_filter=select_filter(n)),
+    ),
+    (
+        {"unindexed_filtering_update": False},
+        'Index required but not found for "color"',
+        lambda c, name, n: c.set_payload(name, {"size": 1}, select_filter(n)),
+    ),
+    (
+        {"require_tenant_filter": True},
+        "tenants",
+        lambda c, name, n: c.count(name, select_filter(n)),
+    ),
+    ({"search_allow_exact": False}, "Exact", lambda c, name, n: c.count(name, exact=bool(n))),
+    (
+        {"search_allow_exact": False},
+        "Exact",
+        lambda c, name, n: search_with_params(c, name, exact=bool(n)),
+    ),
+    (
+        {"search_max_hnsw_ef": 50},
+        "hnsw_ef",
+        lambda c, name, n: search_with_params(c, name, hnsw_ef=50 + n),
+    ),
+    (
+        {"search_max_oversampling": 2.0},
+        "oversampling",
+        lambda c, name, n: search_with_params(c, name, quantization={"oversampling": 2 + n}),
+    ),
+    (
+        {"search_max_batchsize": 2},
+        "batch size",
+        lambda c, name, n: c.query_batch_points(name, [models.QueryRequest()] * (2 + n)),
+    ),
+    (
+        {"upsert_max_batchsize": 2},
+        "upsert limit",
+        lambda c, name, n: c.upsert(name, create_points(2 + n)),
+    ),
+    (
+        {"filter_max_conditions": 2},
+        "Filter conditions",
+        lambda c, name, n: c.count(name, models.Filter(must=select_filter(0).must * (2 + n))),
+    ),
+    (
+        {"condition_max_size": 2},
+        "Condition size",
+        lambda c, name, n: c.count(name, models.Filter(must={"has_id": list(range(2 + n))})),
+    ),
+    (
+        {"multivector_config": {"tokens": {"max_vectors": 2}}},
+        "limit of 2 vectors",
+        lambda c, name, n: upsert_vector(c, name, tokens=[[1.0]] * (2 + n)),
+    ),
+    (
+        {"sparse_config": {"terms": {"max_length": 1}}},
+        "limit of 1 indices",
+        lambda c, name, n: upsert_vector(
+            c, name, terms=models.SparseVector(indices=range(1 + n), values=[1] * (1 + n))
+        ),
+    ),
+    (
+        {"max_payload_index_count": 1},
+        "payload indices",
+        lambda c, name, n: c.create_payload_index(name, "color" if n else "shop", "keyword"),
+    ),
+]
+
+
+def test_each_limit_refuses_only_its_excess(client: QdrantClient, name: str) -> None:
+    for limits, cause, send_request in CASES:
+        client.delete_collection(name)
+        create_collection(client, name, **limits)
+        send_request(client, name, 0)
+        with expect_error(400, cause):
+            send_request(client, name, 1)
+        set_limits(client, name, enabled=False)
+        send_request(client, name, 1)
+
+
+@pytest.mark.parametrize(
+    ("limits", "cause"),
+    [
+        ({"max_points_count": 10}, "points count"),
+        ({"max_collection_vector_size_bytes": 40}, "vector storage"),
+        ({"max_collection_payload_size_bytes": 200}, "payload storage"),
+    ],
+)
+def test_full_collection_accepts_points_after_a_deletion(
+    client: QdrantClient, name: str, limits: dict, cause: str
+) -> None:
+    create_collection(client, name, **limits)
+    client.upsert(name, create_points(10))
+    with expect_error(400, cause):
+        client.upsert(name, create_points(1, 11))
+    client.delete(name, list(range(1, 9)))
+    client.upsert(name, create_points(1, 11))
+
+
+def test_rates_are_limited_separately(client: QdrantClient, name: str) -> None:
+    create_collection(client, name, read_rate_limit=1, write_rate_limit=1)
+    for send_request in [lambda: client.count(name), lambda: client.delete(name, [1])]:
+        send_request()
+        with pytest.raises(ResourceExhaustedResponse) as raised:
+            send_request()
+        assert 1 < raised.value.retry_after_s <= 60
+
+
+def test_snapshot_keeps_the_limits_and_text_indexes(cluster: DevCluster, name: str) -> None:
+    client, http = cluster.connect_client(0, "rest"), cluster.connect_http(0)
+    create_collection(client, name, max_query_limit=3)
+    index = models.TextIndexParams(type="text", stopwords={"custom": ["a"]}, scoring=True)
+    client.create_payload_index(name, "color", index)
+    client.create_payload_index(
+        name, "shop", models.KeywordIndexParams(type="keyword", prefix=True)
+    )
+    path = f"/collections/{name}/snapshots"
+    archive = http.get(f"{path}/{client.create_snapshot(name).name}").content
+    client.delete_collection(name)
+    http.post(f"{path}/upload?wait=true", files={"snapshot": archive}).raise_for_status()
+    query = models.TextQuery(text="red")
+    has_prefix = models.Filter(must={"key": "shop", "match": {"prefix": "a"}})
+    hits = client.query_points(name, query, using="color", query_filter=has_prefix, limit=3)
+    assert len(hits.points) == 2
+    with expect_error(400, '"limit"'):
+        client.scroll(name, limit=4)
