@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Language, Result};
 
+/// Bounds the memory of the segmenter, which is a multiple of its input.
+const MAX_CHUNK_BYTES: usize = 64 << 10;
+
 /// The options of a text index since cluster version 4. The default has no effect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -70,7 +73,7 @@ pub(crate) fn segment_words(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
         lossy: true,
         ..Default::default()
     });
-    let tokens = text.split_whitespace().flat_map(|chunk| {
+    let tokens = (text.split_whitespace().flat_map(split_chunks)).flat_map(|chunk| {
         // A detected language would depend on the context, which a query lacks.
         let languages = match chunk
             .chars()
@@ -84,6 +87,14 @@ pub(crate) fn segment_words(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
             .normalize(&NORMALIZATION)
     });
     (tokens.map(|token| token.lemma)).filter(|word| word.chars().any(char::is_alphabetic))
+}
+
+fn split_chunks(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let chunk;
+        (chunk, text) = text.split_at(text.floor_char_boundary(MAX_CHUNK_BYTES));
+        (!chunk.is_empty()).then_some(chunk)
+    })
 }
 
 /// Folds only variants of Latin characters: `deunicode` would also transliterate other scripts.
