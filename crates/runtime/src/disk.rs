@@ -139,12 +139,27 @@ pub trait Disk: Send + Sync {
     }
 }
 
+/// The result of [`File::try_read_at`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum ReadAttempt {
+    Complete(Bytes),
+    /// The device is reading the range into the page cache.
+    Started,
+    /// Only [`File::read_at`] can read the range, or report why it cannot.
+    NotStarted,
+}
+
 /// An open file. It stays usable after it is renamed, unlinked or reclaimed.
 #[async_trait]
 pub trait File: Send + Sync {
     /// Reads exactly `length` bytes, or fails with [`io::ErrorKind::UnexpectedEof`]. Cached data is
     /// read on the calling thread, and the call never blocks that thread on the device.
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    /// Like [`Self::read_at`], but never waits. See [`crate::read_file_ranges`].
+    fn try_read_at(&self, _offset: u64, _length: usize) -> ReadAttempt {
+        ReadAttempt::NotStarted
+    }
 
     /// Returns whether all of `range` is known to be in the page cache. Starts no read.
     async fn is_cached(&self, _range: Range<u64>) -> io::Result<bool> {

@@ -6,6 +6,7 @@
 
 mod aligned_buffer;
 mod backoff;
+mod batch_reads;
 mod bulk_io;
 mod disk;
 mod failpoints;
@@ -25,9 +26,11 @@ mod volatile_file;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use backoff::{Backoff, DiskError, retry_on_full_disk};
+pub use batch_reads::read_file_ranges;
 pub use bulk_io::{BulkIo, BulkReader, BulkWriter, CachePolicy};
 pub use disk::{
     BulkClass, DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions,
+    ReadAttempt,
 };
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;

@@ -4,7 +4,7 @@ use std::{io::ErrorKind, os::unix::process::ExitStatusExt, path::Path, process::
 
 use liveshard_runtime::{
     AlignedBuffer, BulkClass, CachePolicy, Executor, OpenMode, OpenOptions, Pool, RequestScope,
-    Runtime,
+    Runtime, read_file_ranges,
     request_scope::{check_cancellation, is_request_expensive},
 };
 use rustix::process::{Resource, Rlimit, Signal, getpriority_process, setrlimit};
@@ -105,6 +105,29 @@ async fn bulk_read_does_not_change_whether_a_range_is_cached() {
         assert_eq!(file.is_cached(5_000..90_000).await.unwrap(), was_cached);
         assert!(!file.is_cached(5_000..9_000_000).await.unwrap());
     }
+}
+
+#[tokio::test]
+async fn batch_returns_cached_and_evicted_ranges_in_order_and_names_a_failed_one() {
+    let (runtime, _directory) = create_runtime();
+    let (path, content) = (Path::new("file"), generate_content(6 << 20));
+    write_bulk_file(&runtime, path, &content, CachePolicy::Retain).await;
+    let file = runtime.get_disk().open_file(path).await.unwrap();
+    let offsets = (0..200).map(|index| index * 1_000_003 % (6 << 20));
+    let mut ranges = Vec::from_iter(offsets.map(|offset| (&*file, offset..offset + 3_001)));
+    // An empty range, and one that is too large for the calling thread.
+    ranges.extend([(&*file, 7..7), (&*file, 5..(2 << 20))]);
+    for evicted_range in [0..1, 0..6 << 20] {
+        file.evict_cached_pages(evicted_range).await.unwrap();
+        let contents = read_file_ranges(&ranges).await.unwrap();
+        assert_eq!(contents.len(), ranges.len());
+        for ((_, range), actual) in ranges.iter().zip(contents) {
+            assert!(actual == content[range.start as usize..range.end as usize]);
+        }
+    }
+    ranges[3].1 = (6 << 20) - 10..(6 << 20) + 10;
+    let (index, error) = read_file_ranges(&ranges).await.unwrap_err();
+    assert_eq!((index, error.kind()), (3, ErrorKind::UnexpectedEof));
 }
 
 #[tokio::test]

@@ -2,20 +2,23 @@
 
 use std::{
     fs,
-    io::{self, ErrorKind, IoSliceMut},
+    io::{self, ErrorKind},
     num::NonZeroU64,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    },
     path::Path,
     sync::Arc,
 };
 
 use async_trait::async_trait;
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use memmap2::MmapOptions;
 use rustix::{
     fs::{Advice, OFlags},
-    io::{ReadWriteFlags, preadv2, pwritev2},
+    io::{ReadWriteFlags, pwritev2},
 };
 
 use super::{
@@ -25,7 +28,7 @@ use super::{
     thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
 };
 use crate::{
-    AlignedBuffer, BLOCK_BYTES, BulkClass, File, IoPriority, OpenMode, OpenOptions,
+    AlignedBuffer, BLOCK_BYTES, BulkClass, File, IoPriority, OpenMode, OpenOptions, ReadAttempt,
     disk::ignore_not_found, request_scope::is_request_expensive,
 };
 
@@ -165,22 +168,6 @@ impl HostFile {
             && length <= MAX_INLINE_READ_BYTES
     }
 
-    /// Returns the range if all of it is in the page cache. On any error the blocking read
-    /// follows, which reports it.
-    fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes> {
-        if !self.is_inline_read_allowed(length) {
-            return None;
-        }
-        let mut buffer = BytesMut::zeroed(length);
-        let result = preadv2(
-            self.get_descriptor().load_file().as_ref()?,
-            &mut [IoSliceMut::new(&mut buffer)],
-            offset,
-            self.cached_read_flags,
-        );
-        (result == Ok(length)).then(|| buffer.freeze())
-    }
-
     async fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let range = offset..offset + length as u64;
         let read = match self.options.priority {
@@ -257,12 +244,23 @@ impl HostFile {
 #[async_trait]
 impl File for HostFile {
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        match self.read_cached(offset, length) {
-            Some(data) => {
+        match self.try_read_at(offset, length) {
+            ReadAttempt::Complete(data) => {
                 tokio::task::consume_budget().await;
                 Ok(data)
             }
-            None => self.read_uncached(offset, length).await,
+            _ => self.read_uncached(offset, length).await,
+        }
+    }
+
+    fn try_read_at(&self, offset: u64, length: usize) -> ReadAttempt {
+        let file = self.get_descriptor().load_file();
+        match file
+            .as_ref()
+            .filter(|_| self.is_inline_read_allowed(length))
+        {
+            Some(file) => read_with_flags(file, offset, length, self.cached_read_flags),
+            None => ReadAttempt::NotStarted,
         }
     }
 
@@ -408,6 +406,10 @@ pub(super) fn open_file(path: &Path, options: OpenOptions) -> io::Result<fs::Fil
         .ok_or(ErrorKind::ResourceBusy)??;
     // Readahead would waste bandwidth on random reads, and bypass the pacing of bulk reads.
     rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+    if !options.is_direct {
+        // Saves a cache miss per read. Only the owner of a file may set the flag.
+        let _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
+    }
     Ok(file)
 }
 
@@ -487,6 +489,33 @@ impl BlockRead {
     }
 }
 
+/// A read with `RWF_NOWAIT` that fails with `EAGAIN` or is short has submitted its missing pages.
+fn read_with_flags(
+    file: &fs::File,
+    offset: u64,
+    length: usize,
+    flags: ReadWriteFlags,
+) -> ReadAttempt {
+    let mut buffer = Vec::<u8>::with_capacity(length);
+    let vector = libc::iovec {
+        iov_base: buffer.as_mut_ptr().cast(),
+        iov_len: length,
+    };
+    let (descriptor, flags) = (file.as_raw_fd(), flags.bits() as i32);
+    // SAFETY: `vector` describes the capacity of `buffer`, and `file` keeps the descriptor open.
+    let result = unsafe { libc::preadv2(descriptor, &raw const vector, 1, offset as i64, flags) };
+    if result == length as isize {
+        // SAFETY: the kernel wrote `length` bytes.
+        unsafe { buffer.set_len(length) };
+        ReadAttempt::Complete(buffer.into())
+    } else if result > 0 || result < 0 && io::Error::last_os_error().kind() == ErrorKind::WouldBlock
+    {
+        ReadAttempt::Started
+    } else {
+        ReadAttempt::NotStarted
+    }
+}
+
 /// A read with `RWF_NOWAIT` cannot test this, because a miss starts an unpaced read of the range.
 fn is_range_cached(file: &fs::File, range: Range<u64>) -> io::Result<bool> {
     let page_bytes = rustix::param::page_size();
@@ -509,8 +538,6 @@ fn is_range_cached(file: &fs::File, range: Range<u64>) -> io::Result<bool> {
 
 /// Writes the dirty pages of a range to the device and waits for them, without a journal commit.
 fn write_back_range(file: &fs::File, offset: u64, length: usize) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
         | libc::SYNC_FILE_RANGE_WRITE
         | libc::SYNC_FILE_RANGE_WAIT_AFTER;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use liveshard_model::Result;
 use liveshard_rows::{Row, prefetch_address};
-use liveshard_runtime::BulkClass;
+use liveshard_runtime::{BulkClass, read_file_ranges};
 
 use super::{RecordFile, RecordLog};
 
@@ -87,26 +87,36 @@ impl RecordLog {
                     if (read.range.end..=read.range.end + max_gap_bytes).contains(&range.start) =>
                 {
                     read.range.end = range.end;
-                    read.requests.push(request);
+                    read.later_requests.push(request);
                 }
                 _ => reads.push(RangeRead {
                     file,
                     range,
-                    requests: vec![request],
+                    first_request: request,
+                    later_requests: Vec::new(),
                 }),
             }
         }
         for reads in reads.chunks(max_parallel_reads) {
-            let contents =
-                try_join_all(reads.iter().map(|read| read.read_content(priority))).await?;
-            for (read, content) in reads.iter().zip(contents) {
-                if read.extract_records(&content, &mut records).is_err() {
+            for (read, content) in reads.iter().zip(read_contents(reads, priority).await?) {
+                if read.extract_records(content, &mut records).is_err() {
                     let content = Box::pin(read.read_device_content(priority)).await?;
-                    read.extract_records(&content, &mut records)?;
+                    read.extract_records(content, &mut records)?;
                 }
             }
         }
         Ok(records)
+    }
+}
+
+async fn read_contents(reads: &[RangeRead<'_>], priority: ReadPriority) -> Result<Vec<Bytes>> {
+    match priority {
+        ReadPriority::Foreground => {
+            let ranges = (reads.iter()).map(|read| (&*read.file.handle, read.range.clone()));
+            let contents = read_file_ranges(&Vec::from_iter(ranges)).await;
+            contents.map_err(|(index, error)| reads[index].file.stored_file.report_error(error))
+        }
+        ReadPriority::Bulk => try_join_all(reads.iter().map(RangeRead::read_in_bulk)).await,
     }
 }
 
@@ -120,34 +130,19 @@ struct RecordRequest {
 struct RangeRead<'a> {
     file: &'a Arc<RecordFile>,
     range: Range<u64>,
-    requests: Vec<RecordRequest>,
+    first_request: RecordRequest,
+    later_requests: Vec<RecordRequest>,
 }
 
 impl RangeRead<'_> {
-    async fn read_content(&self, priority: ReadPriority) -> Result<Bytes> {
+    async fn read_in_bulk(&self) -> Result<Bytes> {
         let stored_file = &self.file.stored_file;
-        let (offset, length) = (
-            self.range.start,
-            (self.range.end - self.range.start) as usize,
+        let (bulk_io, path) = (
+            stored_file.get_runtime().get_bulk_io(),
+            stored_file.get_path(),
         );
-        let content = match priority {
-            ReadPriority::Foreground => self.file.handle.read_at(offset, length).await,
-            // Boxed to keep the future of a foreground read small.
-            ReadPriority::Bulk => {
-                Box::pin(async {
-                    let bulk_io = stored_file.get_runtime().get_bulk_io();
-                    bulk_io
-                        .read_range(
-                            &stored_file.get_path(),
-                            self.range.clone(),
-                            BulkClass::Compaction,
-                        )
-                        .await
-                })
-                .await
-            }
-        };
-        content.map_err(|error| stored_file.report_error(error))
+        let content = bulk_io.read_range(&path, self.range.clone(), BulkClass::Compaction);
+        (content.await).map_err(|error| stored_file.report_error(error))
     }
 
     /// Replaces the cached pages, which can be corrupt while the device's copy is intact.
@@ -156,27 +151,43 @@ impl RangeRead<'_> {
             .handle
             .evict_cached_pages(self.range.clone())
             .await?;
-        self.read_content(priority).await
+        Ok((read_contents(std::slice::from_ref(self), priority).await?).remove(0))
     }
 
-    fn extract_records(&self, content: &Bytes, records: &mut [Bytes]) -> Result<()> {
-        for RecordRequest {
+    fn extract_records(&self, content: Bytes, records: &mut [Bytes]) -> Result<()> {
+        // The first slice of `content` would allocate a reference count.
+        if self.later_requests.is_empty() {
+            return self.store_record(&self.first_request, content, records);
+        }
+        for request in [&self.first_request]
+            .into_iter()
+            .chain(&self.later_requests)
+        {
+            let [start, end] = [request.range.start, request.range.end]
+                .map(|offset| (offset - self.range.start) as usize);
+            self.store_record(request, content.slice(start..end), records)?;
+        }
+        Ok(())
+    }
+
+    fn store_record(
+        &self,
+        request: &RecordRequest,
+        record: Bytes,
+        records: &mut [Bytes],
+    ) -> Result<()> {
+        let RecordRequest {
             output_index,
             range,
             checksum,
-        } in &self.requests
-        {
-            let record = content.slice(
-                (range.start - self.range.start) as usize..(range.end - self.range.start) as usize,
-            );
-            let actual = crc32fast::hash(&record);
-            if actual != *checksum {
-                return Err(self.file.stored_file.report_error(format!(
-                    "checksum of bytes {range:?} is {actual:#010x}, expected {checksum:#010x}"
-                )));
-            }
-            records[*output_index] = record;
+        } = request;
+        let actual = crc32fast::hash(&record);
+        if actual != *checksum {
+            return Err(self.file.stored_file.report_error(format!(
+                "checksum of bytes {range:?} is {actual:#010x}, expected {checksum:#010x}"
+            )));
         }
+        records[*output_index] = record;
         Ok(())
     }
 }
