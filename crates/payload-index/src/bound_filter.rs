@@ -5,6 +5,7 @@ use liveshard_rows::{Bitset, Row, RowSet};
 use crate::{
     bound_expression::{SMALL_SUPERSET_LEN, WORD_COST_NS, find_smallest_superset},
     expression::{Expression, Threshold, Truth},
+    pair_tree::prefetch_lookups,
     possible_rows::PossibleRows,
     row_test::{ROW_TEST_COST_NS, RowTest},
 };
@@ -58,6 +59,20 @@ impl<'a> BoundFilter<'a> {
     /// Prefetches what `is_possible_match` reads.
     pub fn prefetch_row(&self, row: Row) {
         self.expression.prefetch_row(row);
+    }
+
+    /// Prefetches the postings of the first required condition, which is the most selective, for the
+    /// `find_matches` or `find_possible_rows` of each of `filters`.
+    pub fn prefetch_postings(filters: &[Self]) {
+        let mut lookups = Vec::with_capacity(filters.len());
+        for filter in filters {
+            if let [Expression::Leaf(RowTest::Keys { index, ranges, .. }), ..] =
+                filter.expression.list_required_conditions()
+            {
+                lookups.extend(ranges.first().map(|range| (&index.postings, range.clone())));
+            }
+        }
+        prefetch_lookups(lookups);
     }
 
     /// Whether only the payload decides `row`, which must be a possible match.

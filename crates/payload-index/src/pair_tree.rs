@@ -5,12 +5,14 @@
 //! leaves are allocated to size, so a sparse leaf wastes only its header.
 
 mod bulk_insertion;
+mod prefetch;
 
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
 use liveshard_rows::{prefetch_reference_count, prefetch_slice};
 
 use crate::field_values::Key;
+pub(crate) use prefetch::prefetch_lookups;
 
 const MAX_LEAF_LEN: usize = if cfg!(test) { 4 } else { 512 };
 const MAX_BRANCH_LEN: usize = if cfg!(test) { 4 } else { 64 };

@@ -36,6 +36,9 @@ const SAMPLE_ROW_COUNT: usize = 8_192;
 /// mostly dependent cache misses.
 const SHARD_MATERIALIZATION_COST_NS: f64 = 4_500.0;
 
+/// The postings of this many shards are looked up together.
+const PREFETCHED_SHARD_COUNT: usize = 16;
+
 /// The approximate cost of binding one condition or match value to one shard.
 const TERM_COST_NS: f64 = 100.0;
 
@@ -144,21 +147,23 @@ impl Selection {
 
     /// Returns what the indexes decide, per shard.
     pub fn find_possible_matches(&self) -> Vec<Matches> {
-        self.views
-            .iter()
-            .map(|view| self.compiled_filter.bind_to_shard(&**view).find_matches())
-            .collect()
+        self.evaluate_shards(|filter| filter.find_matches())
     }
 
     /// Returns the rows that the indexes do not rule out, per shard.
     pub fn find_possible_rows(&self) -> Vec<PossibleRows> {
-        (self.views.iter())
-            .map(|view| {
-                self.compiled_filter
-                    .bind_to_shard(&**view)
-                    .find_possible_rows()
-            })
-            .collect()
+        self.evaluate_shards(|filter| filter.find_possible_rows())
+    }
+
+    fn evaluate_shards<T>(&self, evaluate_filter: impl Fn(&BoundFilter) -> T) -> Vec<T> {
+        let mut results = Vec::with_capacity(self.views.len());
+        for views in self.views.chunks(PREFETCHED_SHARD_COUNT) {
+            let filters = (views.iter()).map(|view| self.compiled_filter.bind_to_shard(&**view));
+            let filters = Vec::from_iter(filters);
+            BoundFilter::prefetch_postings(&filters);
+            results.extend(filters.iter().map(&evaluate_filter));
+        }
+        results
     }
 
     /// Returns exactly the matching rows of each shard.

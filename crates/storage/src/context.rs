@@ -1,11 +1,14 @@
 //! State that all replicas of a node share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use liveshard_model::{Result, SpaceLevel};
+use liveshard_model::{JsonPath, Result, SpaceLevel};
 use liveshard_runtime::{MemoryShare, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -37,6 +40,7 @@ pub struct StorageContext {
     pub(crate) import_reserved_bytes: AtomicU64,
     posted_vector_count: AtomicU64,
     codebook_store: CodebookStore,
+    field_paths: Mutex<BTreeSet<Arc<JsonPath>>>,
     space_level: Mutex<SpaceLevel>,
     space_claim: SpaceClaim,
 }
@@ -67,6 +71,7 @@ impl StorageContext {
             compaction_permits: Semaphore::new(options.max_background_jobs),
             import_reserved_bytes: AtomicU64::new(0),
             posted_vector_count: AtomicU64::new(0),
+            field_paths: Mutex::default(),
             space_level: Mutex::default(),
             space_claim: SpaceClaim::default(),
             runtime,
@@ -76,6 +81,19 @@ impl StorageContext {
 
     pub fn get_codebook_store(&self) -> &CodebookStore {
         &self.codebook_store
+    }
+
+    /// The replicas share the paths of their field indexes, so that a filter of many shards compares
+    /// cached memory.
+    pub(crate) fn intern_field_path(&self, path: &JsonPath) -> Arc<JsonPath> {
+        let mut paths = self.field_paths.lock();
+        if let Some(path) = paths.get(path) {
+            return path.clone();
+        }
+        paths.retain(|path| Arc::strong_count(path) > 1);
+        let path = Arc::new(path.clone());
+        paths.insert(path.clone());
+        path
     }
 
     pub(crate) fn count_posted_vectors(&self, vector_count: usize) {

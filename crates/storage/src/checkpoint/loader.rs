@@ -152,7 +152,8 @@ pub(super) async fn load_checkpoint(
                 rows.all(|row| view.get_live_rows().contains(row)),
                 "a point for each indexed row",
             )?;
-            view.field_indexes.push((Arc::new(path.clone()), index));
+            view.field_indexes
+                .push((context.intern_field_path(path), index));
             checkpoint.row_tables.insert(key, files);
         }
         for (key, files, segments) in posting_tables {

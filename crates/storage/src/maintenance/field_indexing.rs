@@ -38,7 +38,12 @@ pub(super) async fn index_fields(replica: &Arc<Replica>) -> Result<()> {
 async fn build_indexes(replica: &Arc<Replica>) -> Result<()> {
     let (view, _) = replica.submit_update(take_changes).await;
     let indexes = (view.iterate_missing_fields())
-        .map(|(path, field_type)| (Arc::new(path.clone()), FieldIndex::new(field_type)))
+        .map(|(path, field_type)| {
+            (
+                replica.context.intern_field_path(path),
+                FieldIndex::new(field_type),
+            )
+        })
         .collect();
     let live_rows = view.get_live_rows().clone();
     let rows = (replica.run_in_background(move || live_rows.iter().collect())).await;
