@@ -154,7 +154,7 @@ impl<'a> Pool<'a> {
             min_upper_bound: f32::NEG_INFINITY,
             pruned_len: 0,
             surplus_rows: FxHashSet::default(),
-            indexes: FxHashMap::with_capacity_and_hasher(1024, Default::default()),
+            indexes: FxHashMap::with_capacity_and_hasher(448, Default::default()),
         }
     }
 

@@ -53,6 +53,23 @@ impl ProbeIndexes {
         is_new
     }
 
+    /// Like `insert_list` for each of `lists`, without a branch on whether it is new. Returns the new ones.
+    pub fn insert_lists(&mut self, lists: impl ExactSizeIterator<Item = ListId>) -> &[ListId] {
+        let start = self.inserted_lists.len();
+        self.inserted_lists.resize(start + lists.len(), 0);
+        let (indexes, slots, mut len) =
+            (&mut self.indexes[..], &mut self.inserted_lists[..], start);
+        for list in lists {
+            let index = &mut indexes[list as usize];
+            slots[len] = list;
+            // An existing index is below `len`.
+            *index = (*index).min(len as u32);
+            len += usize::from(*index == len as u32);
+        }
+        self.inserted_lists.truncate(len);
+        &self.inserted_lists[start..]
+    }
+
     /// Inserts the lists below `list_count`. Requires that none was inserted.
     pub fn insert_first_lists(&mut self, list_count: usize) {
         self.inserted_lists.extend(0..list_count as ListId);

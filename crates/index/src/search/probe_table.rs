@@ -1,6 +1,8 @@
 //! The centroid scores of the lists whose entries a search scans.
 
-use liveshard_rows::{prefetch_address, run_vectorized};
+use std::hint::select_unpredictable;
+
+use liveshard_rows::{prefetch_address, retain_branchless, run_vectorized};
 
 use super::probe_indexes::{NO_PROBE, ProbeIndexes};
 use crate::Codebook;
@@ -44,11 +46,8 @@ struct GroupProbe {
 impl GroupProbe {
     #[inline(always)]
     fn compute_margin(self, code_scale: f32) -> f32 {
-        if code_scale < self.min_random_scale {
-            code_scale * self.worst_margin
-        } else {
-            code_scale * self.random_margin
-        }
+        let is_near_group = code_scale < self.min_random_scale;
+        code_scale * select_unpredictable(is_near_group, self.worst_margin, self.random_margin)
     }
 }
 
@@ -277,41 +276,37 @@ impl<'a> ProbeTable<'a> {
     /// Adds a probe for each of `lists` that has none. Requires `enable_estimates`.
     pub fn add_estimated_probes(&mut self, lists: impl ExactSizeIterator<Item = ListId>) {
         let table = &self.codebook.table;
-        let (mut new_lists, mut groups) = (
-            Vec::with_capacity(lists.len()),
-            Vec::with_capacity(lists.len()),
-        );
-        for list in lists {
-            match table.get_list_group(list) {
-                None => self.score_exactly([list].into_iter()),
-                Some(group) if self.reserve_probe(list, true) => {
-                    new_lists.push(list);
-                    groups.push(self.groups[group as usize]);
-                }
-                Some(_) => {}
-            }
-        }
+        let mut new_lists = self.probe_indexes.insert_lists(lists).to_vec();
+        let probe_count = self.probes.len() + new_lists.len();
+        self.probes.resize(probe_count, Probe::default());
+        self.estimate_flags.resize(probe_count, true);
+        let is_ungrouped = |list: &mut ListId| *list as usize >= table.get_code_scales().len();
+        self.score_exactly(new_lists.extract_if(.., is_ungrouped));
+        // Each dependent load has a loop of its own, so that the cache misses of the lists overlap.
+        let get_group = |&list: &ListId| table.get_list_group(list).expect("the list is grouped");
+        let groups = Vec::from_iter(new_lists.iter().map(get_group));
         let scores = table.estimate_lists(
             self.query,
             &new_lists,
-            groups.iter().map(|probe| probe.group),
+            (groups.iter()).map(|&group| self.groups[group as usize].group),
         );
-        for ((list, group_probe), score) in new_lists.into_iter().zip(groups).zip(scores) {
-            let margin = group_probe.compute_margin(table.get_code_scales()[list as usize]);
+        for ((list, group), score) in new_lists.into_iter().zip(groups).zip(scores) {
+            let code_scale = table.get_code_scales()[list as usize];
+            let margin = self.groups[group as usize].compute_margin(code_scale);
             self.set_probe(ScoredList { list, score }, margin);
         }
     }
 
     /// Gives each of `lists` a probe with an exact score.
     pub fn score_exactly(&mut self, lists: impl Iterator<Item = ListId>) {
-        let mut scored_lists = Vec::with_capacity(lists.size_hint().0);
-        for list in lists {
-            self.reserve_probe(list, true);
-            let probe_index = self.probe_indexes.get_index(list);
-            if std::mem::take(&mut self.estimate_flags[probe_index as usize]) {
-                scored_lists.push(ScoredList { list, score: 0.0 });
-            }
+        let mut scored_lists = Vec::from_iter(lists.map(|list| ScoredList { list, score: 0.0 }));
+        for scored in &scored_lists {
+            self.reserve_probe(scored.list, true);
         }
+        retain_branchless(&mut scored_lists, |scored| {
+            let probe_index = self.probe_indexes.get_index(scored.list);
+            std::mem::take(&mut self.estimate_flags[probe_index as usize])
+        });
         self.codebook
             .table
             .lists
