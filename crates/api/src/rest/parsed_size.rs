@@ -16,6 +16,8 @@ const ELEMENT_BYTES: usize = 48;
 /// Only the objects and arrays of a smaller body can add up to a size that matters.
 const MIN_SCANNED_BODY_BYTES: usize = 128 << 10;
 
+const NUMBER_BLOCK_BYTES: usize = 224;
+
 pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
     if body.len() < MIN_SCANNED_BODY_BYTES {
         return body.len()
@@ -58,9 +60,33 @@ pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
             is_object_value = byte == b':';
         }
         index += 1;
+        if byte == b'[' {
+            let (len, integer_count) = scan_numbers(&body[index..]);
+            byte_count += payload_key.map_or(integer_count * ELEMENT_BYTES, |_| 0);
+            index += len;
+        }
     }
     let truncated_payload = payload_key.map_or(&[][..], |(offset, _)| &body[offset..]);
     byte_count + max_payload_bytes.max(estimate_json_tree_bytes(truncated_payload))
+}
+
+/// Returns the length of the leading blocks of `text` that hold only numbers, and the number of
+/// integers in them. Vectors are most of a large body, and the compiler vectorizes these loops.
+fn scan_numbers(text: &[u8]) -> (usize, usize) {
+    // Only `[`, `]`, `{`, `}` and `"` end an array of numbers.
+    let is_structural = |byte: u8| matches!(byte | 0x20, b'{' | b'}') | (byte == b'"');
+    let (mut len, mut integer_count) = (0, 0);
+    for block in text.as_chunks::<NUMBER_BLOCK_BYTES>().0 {
+        if (block.iter()).fold(false, |is_found, &byte| is_found | is_structural(byte)) {
+            break;
+        }
+        let count_bytes =
+            |expected| (block.iter()).fold(0_u8, |count, &byte| count + u8::from(byte == expected));
+        // Per block, so that invalid text cannot cancel the integers before it.
+        integer_count += usize::from(count_bytes(b',').saturating_sub(count_bytes(b'.')));
+        len += NUMBER_BLOCK_BYTES;
+    }
+    (len, integer_count)
 }
 
 fn find_closing_quote(body: &[u8], mut index: usize) -> usize {
@@ -84,6 +110,17 @@ mod tests {
         let [list_bytes, batch_bytes] =
             [list, batch].map(|body| estimate_parsed_bytes(body.to_string().as_bytes()));
         assert!(batch_bytes > list_bytes * 3 / 4, "{batch_bytes}");
+    }
+
+    #[test]
+    fn each_integer_of_a_long_array_counts() {
+        const ID_COUNT: usize = 100_000;
+        let ids = json!({"points": Vec::from_iter(0..ID_COUNT)}).to_string();
+        let invalid_ids = ids.replace(']', &".".repeat(ID_COUNT));
+        for body in [ids, invalid_ids] {
+            let element_bytes = estimate_parsed_bytes(body.as_bytes()) - 2 * body.len();
+            assert!(element_bytes >= (ID_COUNT - NUMBER_BLOCK_BYTES) * ELEMENT_BYTES);
+        }
     }
 
     #[test]

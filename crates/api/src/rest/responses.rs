@@ -17,7 +17,7 @@ use serde_json::json;
 use super::call::{Call, read_body};
 use crate::errors::{RETRY_AFTER_SECONDS, abbreviate_message};
 
-const INITIAL_RESPONSE_BYTES: usize = 1024;
+const MIN_RESPONSE_BYTES: usize = 1024;
 
 /// Serves `method` with `handler`, whose result is wrapped in Qdrant's response envelope.
 pub fn bind_handler<T, F>(
@@ -55,10 +55,8 @@ pub fn encode_result<T: Serialize>(result: T, time: f64) -> Result<Response> {
 
     let scope = RequestScope::find_current();
     // Growing a large buffer would copy it, and unused capacity takes no physical memory.
-    let mut body = Vec::with_capacity(match &scope {
-        Some(scope) if scope.is_large() => scope.get_reserved_bytes(),
-        _ => INITIAL_RESPONSE_BYTES,
-    });
+    let reserved_bytes = scope.as_ref().map_or(0, |scope| scope.get_reserved_bytes());
+    let mut body = Vec::with_capacity(reserved_bytes.max(MIN_RESPONSE_BYTES));
     serde_json::to_writer(
         &mut body,
         &Envelope {
