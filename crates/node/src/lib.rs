@@ -1,13 +1,14 @@
 //! A cluster node. It assembles the components, admits client requests, and dispatches them to the
 //! `read`, `write` and `snapshot` crates.
 
-mod admission;
 mod catalog;
 mod components;
 mod disk_watchdog;
 mod migration;
 mod node;
 mod operator;
+mod queue_wait;
+mod read_classes;
 mod readiness;
 mod service;
 mod settings;

@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use crate::{
-    admission::{AdmissionController, ReadAdmission},
     components::Components,
+    queue_wait::QueueWaitLimit,
+    read_classes::ReadAdmission,
     readiness,
     startup::{NodeOptions, start_components},
 };
@@ -45,7 +46,7 @@ pub struct Node {
     request_permits: Arc<Semaphore>,
     read_admission: ReadAdmission,
     /// A write by filter searches for its points before it reaches the queue of any shard.
-    pub(crate) filtered_write_admission: Arc<AdmissionController>,
+    pub(crate) filtered_write_admission: Arc<QueueWaitLimit>,
 }
 
 impl Node {
