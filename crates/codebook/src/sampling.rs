@@ -7,14 +7,17 @@ use liveshard_model::{Error, Result, ShardId, Vector, VectorName};
 use liveshard_query::GroupedViews;
 use liveshard_read::{ReadOperation, read_shards};
 use liveshard_routing::{CollectionError, CollectionResult, ResolvedCollection};
-use liveshard_runtime::{Backoff, Pool, Runtime};
+use liveshard_runtime::{Backoff, MemoryShare, Pool, Runtime};
 use liveshard_shard_map::Collection;
 use liveshard_transport::TrafficClass;
 use serde::{Deserialize, Serialize};
 
 use crate::manager::CodebookManager;
 
-const BATCH_BYTES: usize = 8 << 20;
+const MIN_BATCH_BYTES: usize = 512 << 10;
+const MAX_BATCH_BYTES: usize = 8 << 20;
+/// A batch is held as records, as vectors and as their concatenation.
+const BATCH_COPY_COUNT: usize = 3;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 
 /// A large sample takes many minutes, which the failover of one shard must not waste.
@@ -70,7 +73,7 @@ pub(crate) fn sample_vectors<'a>(
     vector_count: usize,
 ) -> impl Stream<Item = CollectionResult<Vector>> + Send + use<'a> {
     let vector_count = vector_count.div_ceil(collection.shards.len());
-    let batch_size = compute_batch_size(collection, vector_name);
+    let batch_size = compute_batch_size(manager, collection, vector_name);
     let mut reads = Vec::new();
     for shard_id in (0..collection.config.shard_count).map(ShardId) {
         let seed = manager.runtime.generate_random_u64();
@@ -97,7 +100,8 @@ pub(crate) fn stream_large_sample<'a>(
 ) -> impl Stream<Item = CollectionResult<Vector>> + Send + use<'a> {
     let shard_count = collection.shards.len();
     let shard_vector_count = vector_count.div_ceil(shard_count);
-    let round_count = shard_vector_count.div_ceil(compute_batch_size(collection, vector_name));
+    let round_count =
+        shard_vector_count.div_ceil(compute_batch_size(manager, collection, vector_name));
     let read_with_retries = move |batch_index: usize| {
         let batch_size = shard_vector_count.div_ceil(round_count);
         let shard_id = ShardId((batch_index % shard_count) as _);
@@ -124,8 +128,21 @@ pub(crate) fn stream_large_sample<'a>(
         .buffered(CONCURRENT_BATCH_COUNT)
 }
 
-fn compute_batch_size(collection: &Collection, vector_name: &str) -> usize {
-    BATCH_BYTES / (collection.config.vectors[vector_name].dimension * size_of::<f32>())
+/// Returns the memory of the concurrent batches of one sample.
+pub(crate) fn compute_sampling_bytes(runtime: &Runtime) -> usize {
+    let share_bytes = (runtime.get_memory_account()).get_share_bytes(MemoryShare::Indexing);
+    let copy_count = CONCURRENT_BATCH_COUNT * BATCH_COPY_COUNT;
+    (share_bytes as usize / 2).clamp(copy_count * MIN_BATCH_BYTES, copy_count * MAX_BATCH_BYTES)
+}
+
+fn compute_batch_size(
+    manager: &CodebookManager,
+    collection: &Collection,
+    vector_name: &str,
+) -> usize {
+    let batch_bytes =
+        compute_sampling_bytes(&manager.runtime) / (CONCURRENT_BATCH_COUNT * BATCH_COPY_COUNT);
+    batch_bytes / (collection.config.vectors[vector_name].dimension * size_of::<f32>())
 }
 
 async fn read_batch(

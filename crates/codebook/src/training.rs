@@ -14,7 +14,7 @@ use liveshard_model::{ClusterVersion, CollectionId, Error, MapVersion, VectorNam
 use liveshard_read::read_statistics;
 use liveshard_replica::ShardReplica;
 use liveshard_routing::{CollectionResult, get_codebook, get_local_replica};
-use liveshard_runtime::{Pool, Runtime};
+use liveshard_runtime::{MemoryCharge, Pool, Runtime};
 use liveshard_shard_map::{CodebookInfo, Collection};
 use liveshard_storage::StoredCodebook;
 use tokio::time::{Instant, sleep};
@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     manager::CodebookManager,
     recall::{RecallBaseline, refresh_recall},
-    sampling::{collect_sample, sample_vectors, stream_large_sample},
+    sampling::{collect_sample, compute_sampling_bytes, sample_vectors, stream_large_sample},
     schedule::{CheckSchedule, WriteCounters},
 };
 
@@ -41,6 +41,9 @@ const MAX_DEFERRED_GROWTH: u64 = 128;
 
 /// A shortage of memory reduces a sample to no fewer vectors, which still suffice for a projection.
 const MIN_REDUCED_SAMPLE_COUNT: usize = 16_384;
+
+/// The second level of a training uses at most this much memory.
+const MAX_SPLIT_BYTES: u64 = 8 << 30;
 
 /// Whether `vector_count` vectors need a first codebook, or one of another size.
 pub fn requires_resized_codebook(
@@ -263,12 +266,21 @@ impl JobRunner for BackgroundRunner<'_> {
     }
 }
 
-/// Returns how many vectors a training can hold in `available_bytes` of memory. See
+/// Borrows the memory of a training, and returns how many of `target_count` vectors it holds. See
 /// `journal/bugs/memory/training-exhausted-memory.md`.
-fn compute_max_sample_count(available_bytes: u64, dimension: usize) -> usize {
+fn borrow_sample_memory(
+    runtime: &Runtime,
+    target_count: usize,
+    dimension: usize,
+) -> (MemoryCharge, usize) {
     // A vector takes one byte per dimension. Reallocations, jobs and the calibration take the rest.
-    let peak_vector_bytes = 3 * dimension + 512;
-    MIN_REDUCED_SAMPLE_COUNT.max(available_bytes as usize / peak_vector_bytes)
+    let (vector_bytes, sampling_bytes) = (3 * dimension + 512, compute_sampling_bytes(runtime));
+    let compute_bytes = |vector_count| (sampling_bytes + vector_count * vector_bytes) as u64;
+    let min_bytes = compute_bytes(target_count.min(MIN_REDUCED_SAMPLE_COUNT));
+    let memory =
+        (runtime.get_memory_account()).borrow_bytes(min_bytes, compute_bytes(target_count));
+    let sample_count = (memory.get_byte_count() as usize - sampling_bytes) / vector_bytes;
+    (memory, sample_count)
 }
 
 async fn replace_codebook(
@@ -290,10 +302,8 @@ async fn replace_codebook(
         sample = sample.for_splitting();
     }
     let target_count = sample.get_target_count();
-    let sample_count = target_count.min(compute_max_sample_count(
-        manager.runtime.get_available_memory_bytes(),
-        collection.config.vectors[vector_name].dimension,
-    ));
+    let dimension = collection.config.vectors[vector_name].dimension;
+    let (_memory, sample_count) = borrow_sample_memory(runner.0, target_count, dimension);
     if sample_count < target_count {
         tracing::warn!(collection_id = %collection.id, vector_name, sample_count, target_count, "too little memory for a full training sample");
     }
@@ -311,7 +321,9 @@ async fn replace_codebook(
         return Err(Error::NotFound("all vectors were deleted during the sampling".into()).into());
     }
     let codebook = if is_split {
-        let available_bytes = manager.runtime.get_available_memory_bytes() as usize;
+        let max_bytes = (runner.0.get_available_memory_bytes()).min(MAX_SPLIT_BYTES);
+        let memory = (runner.0.get_memory_account()).borrow_bytes(max_bytes / 8, max_bytes);
+        let available_bytes = memory.get_byte_count() as usize;
         let stream_vectors = |count| stream_large_sample(manager, collection, vector_name, count);
         train_split_codebook(sample, available_bytes, stream_vectors, &runner).await?
     } else {

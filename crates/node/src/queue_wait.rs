@@ -10,12 +10,12 @@ use liveshard_model::{Error, Result};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// An interval lasts this long, and until a request has succeeded.
+/// An interval lasts this long, and until a request has succeeded or been cancelled.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// The target of the queue wait, unless half of `Backlog::service_time` is longer.
 const TARGET_WAIT: Duration = Duration::from_millis(50);
 /// A backlog that grows for a shorter time is a burst, of which no request is refused.
-const BURST_DURATION: Duration = Duration::from_millis(1500);
+const BURST_DURATION: Duration = Duration::from_millis(1400);
 /// A stall is one long interval, so it counts as at most this much growth.
 const MAX_GROWTH_PER_INTERVAL: Duration = Duration::from_millis(500);
 /// A backlog is forgotten after this time without growth or refusal.
@@ -23,7 +23,6 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const RATE_PERIOD: Duration = Duration::from_millis(300);
 /// Added to each limit, so that coordinators with different service times all keep a share.
 const EXTRA_PENDING_COUNT: usize = 8;
-/// So few requests cause no queue wait.
 const MIN_PENDING_LIMIT: usize = 4 * EXTRA_PENDING_COUNT;
 
 /// Admits one class of requests.
@@ -54,6 +53,7 @@ struct Backlog {
     /// The lowest mean latency of its intervals, which stands for that without a queue.
     service_time: Duration,
     max_pending_count: usize,
+    max_success_rate: f64,
     growth_duration: Duration,
     last_growth_or_refusal_time: Instant,
     pending_limit: usize,
@@ -88,7 +88,9 @@ impl QueueWaitLimit {
 impl State {
     fn admit_request(&mut self, now: Instant) -> Result<()> {
         let duration = now - *self.interval.start_time.get_or_insert(now);
-        if duration >= MIN_INTERVAL && self.interval.success_count > 0 {
+        if duration >= MIN_INTERVAL
+            && self.interval.success_count + self.interval.cancelled_count > 0
+        {
             self.finish_interval(now, duration);
         }
         if let Some(backlog) = &mut self.backlog
@@ -112,12 +114,14 @@ impl State {
         let rate = interval.success_count as f64 / duration.as_secs_f64();
         let weight = duration.div_duration_f64(RATE_PERIOD).min(1.0);
         self.success_rate += weight * (rate - self.success_rate);
-        let latency = interval.total_latency / interval.success_count as u32;
-        let is_slow = 2 * interval.slow_count > interval.success_count;
+        let (success_rate, pending_count) = (self.success_rate, self.pending_count);
+        let latency = (interval.total_latency).checked_div(interval.success_count as u32);
+        let is_fast = 2 * interval.slow_count <= interval.success_count && latency.is_some();
         let Some(backlog) = &mut self.backlog else {
-            self.backlog = is_slow.then_some(Backlog {
-                service_time: latency,
-                max_pending_count: self.pending_count,
+            self.backlog = latency.filter(|_| !is_fast).map(|service_time| Backlog {
+                service_time,
+                max_pending_count: pending_count,
+                max_success_rate: success_rate,
                 growth_duration: Duration::ZERO,
                 last_growth_or_refusal_time: now,
                 pending_limit: usize::MAX,
@@ -126,20 +130,19 @@ impl State {
         };
         let was_overload = backlog.is_overload();
         // Client timeouts stop the growth of a backlog, but not its cause.
-        if self.pending_count > backlog.max_pending_count
+        if pending_count > backlog.max_pending_count
             || interval.cancelled_count > interval.success_count
         {
-            backlog.max_pending_count = backlog.max_pending_count.max(self.pending_count);
+            backlog.max_pending_count = backlog.max_pending_count.max(pending_count);
             backlog.growth_duration += duration.min(MAX_GROWTH_PER_INTERVAL);
             backlog.last_growth_or_refusal_time = now;
         }
-        if backlog.is_expired(now) || !(is_slow || was_overload) {
+        if backlog.is_expired(now) || is_fast && !was_overload {
             self.backlog = None;
             return;
         }
-        backlog.update_limit(self.pending_count, self.success_rate, latency);
+        backlog.update_limit(pending_count, success_rate, latency);
         if backlog.is_overload() && !was_overload {
-            let (success_rate, pending_count) = (self.success_rate, self.pending_count);
             tracing::warn!(
                 success_rate,
                 pending_count,
@@ -158,21 +161,28 @@ impl Backlog {
         now - self.last_growth_or_refusal_time > BACKLOG_TIMEOUT
     }
 
-    /// `latency` is the mean of the last interval.
-    fn update_limit(&mut self, pending_count: usize, success_rate: f64, latency: Duration) {
-        self.service_time = self.service_time.min(latency);
-        if pending_count <= MIN_PENDING_LIMIT && self.pending_limit <= MIN_PENDING_LIMIT {
-            self.service_time = self.service_time.max(latency * 2 / 3);
-        }
+    /// `latency` is the mean of the successes in the last interval.
+    fn update_limit(&mut self, pending_count: usize, success_rate: f64, latency: Option<Duration>) {
         let count_requests = |time: Duration| (success_rate * time.as_secs_f64()) as usize;
-        let target_latency = self.service_time + TARGET_WAIT.max(self.service_time / 2);
-        // The requests that an unavailable shard holds are in no queue.
-        let held_count = match latency < target_latency {
-            true => pending_count.saturating_sub(count_requests(latency)),
-            false => 0,
-        };
-        self.pending_limit = MIN_PENDING_LIMIT
-            .max(count_requests(target_latency) + held_count + EXTRA_PENDING_COUNT);
+        let mut held_count = 0;
+        if let Some(latency) = latency {
+            self.service_time = self.service_time.min(latency);
+            self.max_success_rate = self.max_success_rate.max(success_rate);
+            // A queue would have kept the rate, so the requests themselves have become slower.
+            if pending_count <= MIN_PENDING_LIMIT && 2.0 * success_rate < self.max_success_rate {
+                (self.service_time, self.max_success_rate) = (latency, success_rate);
+            }
+            // The requests that an unavailable shard holds are in no queue.
+            if latency < self.compute_target_latency() {
+                held_count = pending_count.saturating_sub(count_requests(latency));
+            }
+        }
+        let queued_count = count_requests(self.compute_target_latency()) + EXTRA_PENDING_COUNT;
+        self.pending_limit = MIN_PENDING_LIMIT.max(queued_count + held_count);
+    }
+
+    fn compute_target_latency(&self) -> Duration {
+        self.service_time + TARGET_WAIT.max(self.service_time / 2)
     }
 }
 

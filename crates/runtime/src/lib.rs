@@ -23,6 +23,7 @@ mod runtime;
 mod space_budget;
 mod task;
 mod volatile_file;
+mod working_memory;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use backoff::{Backoff, DiskError, retry_on_full_disk};
@@ -35,7 +36,7 @@ pub use disk::{
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
 pub use host::{bind_listener, set_allocator_purge};
-pub use memory_account::{MemoryAccount, MemoryShare, PointMemory};
+pub use memory_account::{MemoryAccount, MemoryCharge, MemoryShare};
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use quota::{QuotaAwareDisk, QuotaProbe};
 pub use rate_limiter::RateLimiter;
@@ -45,3 +46,4 @@ pub use runtime::{Executor, MAX_INLINE_COST_NS, Platform, Pool, Runtime};
 pub use space_budget::{SpaceBudget, SpacePurpose, SpaceReservation, SpaceShortage};
 pub use task::Task;
 pub use volatile_file::VolatileFile;
+pub use working_memory::{WorkingMemory, WorkingReservation};

@@ -1,37 +1,59 @@
 //! Divides the memory of a node. See `journal/decisions/memory-account.md`.
+//!
+//! Points, and the work that borrows from them, take their memory from the shares of requests and
+//! memtables. So all limits add up to the total at any time.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
+
+use tokio::time::Instant;
 
 use crate::Platform;
 
 /// The denominator of all fractions of the total.
 const PART_COUNT: u64 = 64;
-/// Leaves 14 parts to requests and memtables.
+/// Above this, new points are refused.
 const MAX_POINT_PART_COUNT: u64 = 36;
+/// Above this, indexes omit new terms. The margin keeps the updates of a full node indexed.
+const MAX_INDEXED_PART_COUNT: u64 = 38;
+/// Of the points and the borrowed memory together. A full node can still train, and take a replica.
+const MAX_CHARGED_PART_COUNT: u64 = 42;
+/// Less available memory than this, or than `MAX_SHORTAGE_BYTES`, is a shortage.
+const SHORTAGE_PART_COUNT: u64 = 10;
+const MAX_SHORTAGE_BYTES: u64 = 512 << 20;
+/// The next measurement precedes the time at which this allocation rate would cause a shortage.
+const MAX_ALLOCATED_BYTES_PER_MS: u64 = 2 << 20;
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A use of memory that has its own limit. The shares and the points add up to the total.
+/// A use of memory that has its own guaranteed size. The shares add up to the total.
 #[derive(Clone, Copy, Debug)]
 pub enum MemoryShare {
     WriteSteps,
     FileBuffers,
     LogEntries,
+    /// Merges, and the batches of a sample.
+    Indexing,
     /// Of each of the two kinds of sources, snapshots and backups.
     RestoreDownloads,
     AnonymousConnections,
-    /// Shrinks as the points grow.
+    /// Shrinks as the points and the borrowed memory grow.
     Requests,
-    /// Shrinks as the points grow.
+    /// Shrinks as the points and the borrowed memory grow.
     Memtables,
 }
 
 impl MemoryShare {
-    const FIXED_SHARES: [Self; 6] = [
+    const FIXED_SHARES: [Self; 7] = [
         Self::WriteSteps,
         Self::FileBuffers,
         Self::LogEntries,
+        Self::Indexing,
         Self::RestoreDownloads,
         Self::RestoreDownloads,
         Self::AnonymousConnections,
@@ -41,11 +63,21 @@ impl MemoryShare {
     const fn get_part_count(self) -> u64 {
         match self {
             Self::WriteSteps => 3,
-            Self::FileBuffers | Self::RestoreDownloads => 2,
+            Self::FileBuffers | Self::Indexing => 2,
             Self::LogEntries => 4,
-            Self::AnonymousConnections => 1,
+            Self::RestoreDownloads | Self::AnonymousConnections => 1,
             Self::Requests => 32,
             Self::Memtables => 18,
+        }
+    }
+
+    /// The size including borrowed memory.
+    const fn get_max_part_count(self) -> u64 {
+        match self {
+            Self::WriteSteps => 9,
+            Self::FileBuffers | Self::RestoreDownloads | Self::AnonymousConnections => 8,
+            Self::LogEntries | Self::Indexing => 16,
+            Self::Requests | Self::Memtables => self.get_part_count(),
         }
     }
 }
@@ -59,7 +91,7 @@ const _: () = {
         part_count += MemoryShare::FIXED_SHARES[index].get_part_count();
         index += 1;
     }
-    assert!(part_count == PART_COUNT && MAX_POINT_PART_COUNT < FLEXIBLE_PART_COUNT);
+    assert!(part_count == PART_COUNT && MAX_CHARGED_PART_COUNT < FLEXIBLE_PART_COUNT);
 };
 
 pub struct MemoryAccount {
@@ -67,11 +99,23 @@ pub struct MemoryAccount {
     /// The most memory that has been available, which is usually that at the start.
     total_bytes: AtomicU64,
     point_bytes: AtomicU64,
+    borrowed_bytes: AtomicU64,
+    start_time: Instant,
+    /// Since `start_time`.
+    next_sample_time_ms: AtomicU64,
+    has_shortage: AtomicBool,
 }
 
-/// The resident memory of the points of one replica. Dropping it releases the charge.
-pub struct PointMemory {
+#[derive(Clone, Copy)]
+enum ChargeKind {
+    Points,
+    Borrowed,
+}
+
+/// Memory that counts against the limit of the points. Dropping it releases the charge.
+pub struct MemoryCharge {
     account: Arc<MemoryAccount>,
+    kind: ChargeKind,
     byte_count: u64,
 }
 
@@ -81,6 +125,10 @@ impl MemoryAccount {
             platform,
             total_bytes: AtomicU64::new(0),
             point_bytes: AtomicU64::new(0),
+            borrowed_bytes: AtomicU64::new(0),
+            start_time: Instant::now(),
+            next_sample_time_ms: AtomicU64::new(0),
+            has_shortage: AtomicBool::new(false),
         }
     }
 
@@ -90,21 +138,61 @@ impl MemoryAccount {
         available_bytes
     }
 
-    fn get_total_bytes(&self) -> u64 {
-        match self.total_bytes.load(Relaxed) {
+    fn convert_to_bytes(&self, part_count: u64) -> u64 {
+        let total_bytes = match self.total_bytes.load(Relaxed) {
             0 => self.measure_available_bytes(),
             total_bytes => total_bytes,
+        };
+        total_bytes * part_count / PART_COUNT
+    }
+
+    /// Returns the available memory above a shortage.
+    fn measure_spare_bytes(&self) -> u64 {
+        let available_bytes = self.measure_available_bytes();
+        let shortage_bytes = MAX_SHORTAGE_BYTES.min(self.convert_to_bytes(SHORTAGE_PART_COUNT));
+        (self.has_shortage).store(available_bytes < shortage_bytes, Relaxed);
+        available_bytes.saturating_sub(shortage_bytes)
+    }
+
+    /// Whether the points are large and little memory is measured to be available. This covers the
+    /// errors of their estimate, and the allocator's overhead.
+    pub fn has_shortage(&self) -> bool {
+        if self.get_point_bytes() <= self.get_point_limit_bytes() / 2 {
+            return false;
+        }
+        let now = self.start_time.elapsed();
+        if now.as_millis() as u64 >= self.next_sample_time_ms.load(Relaxed) {
+            let delay =
+                Duration::from_millis(self.measure_spare_bytes() / MAX_ALLOCATED_BYTES_PER_MS);
+            let next_time = now + delay.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            (self.next_sample_time_ms).store(next_time.as_millis() as u64, Relaxed);
+        }
+        self.has_shortage.load(Relaxed)
+    }
+
+    /// Returns the size that `share` has now, without borrowing.
+    pub fn get_share_bytes(&self, share: MemoryShare) -> u64 {
+        self.compute_share_bytes(share, self.get_point_bytes() + self.get_borrowed_bytes())
+    }
+
+    /// Returns the size that `share` can have at most, beside the present points.
+    pub fn get_max_share_bytes(&self, share: MemoryShare) -> u64 {
+        match share {
+            MemoryShare::Requests | MemoryShare::Memtables => {
+                self.compute_share_bytes(share, self.get_point_bytes())
+            }
+            _ => self.convert_to_bytes(share.get_max_part_count()),
         }
     }
 
-    pub fn get_share_bytes(&self, share: MemoryShare) -> u64 {
-        let total_bytes = self.get_total_bytes();
-        let share_bytes = total_bytes * share.get_part_count() / PART_COUNT;
+    fn compute_share_bytes(&self, share: MemoryShare, charged_bytes: u64) -> u64 {
+        let share_bytes = self.convert_to_bytes(share.get_part_count());
         match share {
             // Beyond their limit, points must not take the memory that their deletion needs.
             MemoryShare::Requests | MemoryShare::Memtables => {
-                let point_bytes = self.get_point_bytes().min(self.get_point_limit_bytes());
-                share_bytes - point_bytes * share.get_part_count() / FLEXIBLE_PART_COUNT
+                let charged_bytes =
+                    charged_bytes.min(self.convert_to_bytes(MAX_CHARGED_PART_COUNT));
+                share_bytes - charged_bytes * share.get_part_count() / FLEXIBLE_PART_COUNT
             }
             _ => share_bytes,
         }
@@ -114,8 +202,12 @@ impl MemoryAccount {
         self.point_bytes.load(Relaxed)
     }
 
+    pub fn get_borrowed_bytes(&self) -> u64 {
+        self.borrowed_bytes.load(Relaxed)
+    }
+
     pub fn get_point_limit_bytes(&self) -> u64 {
-        self.get_total_bytes() * MAX_POINT_PART_COUNT / PART_COUNT
+        self.convert_to_bytes(MAX_POINT_PART_COUNT)
     }
 
     /// Whether new points must be refused. Committed entries are applied regardless.
@@ -123,22 +215,85 @@ impl MemoryAccount {
         self.get_point_bytes() > self.get_point_limit_bytes()
     }
 
-    pub fn create_point_memory(self: &Arc<Self>) -> PointMemory {
-        PointMemory {
+    /// Whether indexes may grow. Otherwise they omit new terms, and reads use the records.
+    pub fn can_add_terms(&self) -> bool {
+        self.get_point_bytes() <= self.convert_to_bytes(MAX_INDEXED_PART_COUNT)
+            && !self.has_shortage()
+    }
+
+    /// Returns an empty charge for resident data, which `MemoryCharge::set_byte_count` never refuses.
+    pub fn create_point_memory(self: &Arc<Self>) -> MemoryCharge {
+        self.create_charge(ChargeKind::Points, 0)
+    }
+
+    /// Charges the points of a replica that is yet to be loaded. The error is the number of bytes that would fit.
+    pub fn reserve_replica_bytes(self: &Arc<Self>, byte_count: u64) -> Result<MemoryCharge, u64> {
+        let limit_bytes = self.convert_to_bytes(MAX_CHARGED_PART_COUNT);
+        let free_bytes = limit_bytes.saturating_sub(self.get_point_bytes());
+        let create_charge = || self.create_charge(ChargeKind::Points, byte_count);
+        (byte_count <= free_bytes)
+            .then(create_charge)
+            .ok_or(free_bytes)
+    }
+
+    /// Borrows `byte_count` bytes for temporary work, if the points and other work leave them.
+    pub fn try_borrow_bytes(self: &Arc<Self>, byte_count: u64) -> Option<MemoryCharge> {
+        Some(self.borrow_bytes(0, byte_count)).filter(|charge| charge.byte_count == byte_count)
+    }
+
+    /// Borrows as much of `max_bytes` as is free, but at least `min_bytes`. Never waits.
+    pub fn borrow_bytes(self: &Arc<Self>, min_bytes: u64, max_bytes: u64) -> MemoryCharge {
+        let limit_bytes =
+            (self.convert_to_bytes(MAX_CHARGED_PART_COUNT)).saturating_sub(self.get_point_bytes());
+        // Requests and memtables may hold memory from before their shares have shrunk.
+        let max_bytes = match max_bytes > min_bytes && limit_bytes > self.get_borrowed_bytes() {
+            true => max_bytes.min(self.measure_spare_bytes()),
+            false => min_bytes,
+        };
+        let compute_bytes = |borrowed_bytes| {
+            max_bytes
+                .min(limit_bytes.saturating_sub(borrowed_bytes))
+                .max(min_bytes)
+        };
+        let add_bytes = |borrowed_bytes| Some(borrowed_bytes + compute_bytes(borrowed_bytes));
+        let (Ok(borrowed_bytes) | Err(borrowed_bytes)) = self
+            .borrowed_bytes
+            .fetch_update(Relaxed, Relaxed, add_bytes);
+        MemoryCharge {
             account: self.clone(),
-            byte_count: 0,
+            kind: ChargeKind::Borrowed,
+            byte_count: compute_bytes(borrowed_bytes),
         }
     }
-}
 
-impl PointMemory {
-    pub fn set_byte_count(&mut self, byte_count: u64) {
-        let old_byte_count = std::mem::replace(&mut self.byte_count, byte_count);
-        (self.account.point_bytes).fetch_add(byte_count.wrapping_sub(old_byte_count), Relaxed);
+    fn create_charge(self: &Arc<Self>, kind: ChargeKind, byte_count: u64) -> MemoryCharge {
+        let mut charge = MemoryCharge {
+            account: self.clone(),
+            kind,
+            byte_count: 0,
+        };
+        charge.set_byte_count(byte_count);
+        charge
     }
 }
 
-impl Drop for PointMemory {
+impl MemoryCharge {
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Ignores all limits.
+    pub fn set_byte_count(&mut self, byte_count: u64) {
+        let old_byte_count = std::mem::replace(&mut self.byte_count, byte_count);
+        let total_bytes = match self.kind {
+            ChargeKind::Points => &self.account.point_bytes,
+            ChargeKind::Borrowed => &self.account.borrowed_bytes,
+        };
+        total_bytes.fetch_add(byte_count.wrapping_sub(old_byte_count), Relaxed);
+    }
+}
+
+impl Drop for MemoryCharge {
     fn drop(&mut self) {
         self.set_byte_count(0);
     }

@@ -129,23 +129,27 @@ impl MemoryBudget {
         }
         let min_bytes = MIN_BUDGET_BYTES.max(self.account.measure_available_bytes() as usize / 2);
         let share_bytes = self.account.get_share_bytes(MemoryShare::Requests) as usize;
-        let share_bytes = MIN_BUDGET_BYTES.max(share_bytes);
-        let budget_bytes = (self.budget_bytes.load(Relaxed))
-            .clamp(min_bytes, min_bytes + self.get_reserved_bytes())
-            .min(share_bytes);
+        let lasting_bytes = (self.budget_bytes.load(Relaxed))
+            .clamp(min_bytes, min_bytes + self.get_reserved_bytes());
+        let budget_bytes = lasting_bytes.min(MIN_BUDGET_BYTES.max(share_bytes));
+        // Borrowed memory returns, so it must cause no `Error::OutOfRange`.
+        let max_share_bytes = self.account.get_max_share_bytes(MemoryShare::Requests) as usize;
         let samples = samples.get_or_insert(Samples {
             last_time: now,
             period_start_time: now,
             period_peak_bytes: 0,
         });
         samples.last_time = now;
-        samples.period_peak_bytes = samples.period_peak_bytes.max(budget_bytes);
-        let mut peak_bytes = self.max_budget_bytes.load(Relaxed).max(budget_bytes);
+        samples.period_peak_bytes = samples.period_peak_bytes.max(lasting_bytes);
+        let mut peak_bytes = self.max_budget_bytes.load(Relaxed).max(lasting_bytes);
         if now - samples.period_start_time >= PEAK_PERIOD {
             samples.period_start_time = now;
-            peak_bytes = std::mem::replace(&mut samples.period_peak_bytes, budget_bytes);
+            peak_bytes = std::mem::replace(&mut samples.period_peak_bytes, lasting_bytes);
         }
-        (self.max_budget_bytes).store(peak_bytes.min(share_bytes), Relaxed);
+        (self.max_budget_bytes).store(
+            peak_bytes.min(MIN_BUDGET_BYTES.max(max_share_bytes)),
+            Relaxed,
+        );
         self.budget_bytes.store(budget_bytes, Relaxed);
     }
 

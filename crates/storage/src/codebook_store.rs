@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use liveshard_index::Codebook;
 use liveshard_model::{ContentHash, Error, Result};
-use liveshard_runtime::{Backoff, BulkClass, Pool, Runtime};
+use liveshard_runtime::{Backoff, BulkClass, MemoryCharge, Pool, Runtime};
 use parking_lot::Mutex;
 
 use crate::{
@@ -21,17 +21,26 @@ use crate::{
 /// A file that is unreadable for this long counts as corrupt.
 const READ_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_secs(2));
 
+/// The approximate ratio of the memory of a codebook to the size of its file.
+pub(crate) const RESIDENT_SIZE_FACTOR: u64 = 2;
+
 /// A loaded codebook. Holding it prevents its garbage collection.
 pub struct StoredCodebook {
     codebook: Codebook,
     file: Arc<StoredFile>,
+    /// `None` outside the node's store.
+    _memory: Option<MemoryCharge>,
 }
 
 impl StoredCodebook {
     /// Loads a codebook without adding it to the node's store.
     pub(crate) async fn load_file(file: Arc<StoredFile>) -> Result<Arc<Self>> {
         let codebook = (file.decode_content(|content| Codebook::from_bytes(&content))).await?;
-        Ok(Arc::new(Self { codebook, file }))
+        Ok(Arc::new(Self {
+            codebook,
+            file,
+            _memory: None,
+        }))
     }
 
     pub fn get_codebook(&self) -> &Codebook {
@@ -162,7 +171,13 @@ impl CodebookStore {
     }
 
     fn insert_codebook(&self, codebook: Codebook, file: Arc<StoredFile>) -> Arc<StoredCodebook> {
-        let codebook = StoredCodebook { codebook, file };
+        let mut memory = (self.directory.runtime.get_memory_account()).create_point_memory();
+        memory.set_byte_count(RESIDENT_SIZE_FACTOR * file.get_descriptor().size_bytes);
+        let codebook = StoredCodebook {
+            codebook,
+            file,
+            _memory: Some(memory),
+        };
         let mut codebooks = self.codebooks.lock();
         codebooks
             .entry(codebook.get_hash())

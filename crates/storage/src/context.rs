@@ -9,13 +9,12 @@ use std::{
 };
 
 use liveshard_model::{JsonPath, Result, SpaceLevel};
-use liveshard_runtime::{MemoryShare, Runtime};
+use liveshard_runtime::{MemoryShare, Runtime, WorkingMemory};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
     CodebookStore, StorageOptions, memtable_budget::MemtableBudget, term_budget::TermBudget,
-    working_memory::WorkingMemory,
 };
 
 /// One per node: the codebooks, the memory budget and the limits on background work.
@@ -34,6 +33,8 @@ pub struct StorageContext {
     pub(crate) retained_step_memory: WorkingMemory,
     /// For writing and loading files, which runs at a lower priority than the steps of writes.
     pub(crate) file_memory: WorkingMemory,
+    /// For the outputs of merges.
+    pub(crate) indexing_memory: WorkingMemory,
     pub(crate) merge_permits: Semaphore,
     pub(crate) indexing_permits: Semaphore,
     pub(crate) compaction_permits: Semaphore,
@@ -53,7 +54,9 @@ impl StorageContext {
     /// Loads the codebooks in `codebooks/`.
     pub async fn open(runtime: Runtime, options: StorageOptions) -> Result<Arc<Self>> {
         let account = runtime.get_memory_account();
-        let step_bytes = account.get_share_bytes(MemoryShare::WriteSteps);
+        let create_step_memory = |ninth_count| {
+            WorkingMemory::from_fraction(account, MemoryShare::WriteSteps, ninth_count, 9)
+        };
         Ok(Arc::new(Self {
             codebook_store: CodebookStore::open(&runtime, &options).await?,
             memtable_budget: Arc::new(MemtableBudget::new(
@@ -61,11 +64,12 @@ impl StorageContext {
                 options.memtable_budget_bytes,
             )),
             term_budget: Arc::new(TermBudget::new(runtime.clone())),
-            small_write_memory: WorkingMemory::new(step_bytes / 3),
-            slow_write_memory: WorkingMemory::new(step_bytes / 6),
-            write_memory: WorkingMemory::new(step_bytes / 3),
-            retained_step_memory: WorkingMemory::new(step_bytes / 6),
-            file_memory: WorkingMemory::new(account.get_share_bytes(MemoryShare::FileBuffers)),
+            small_write_memory: create_step_memory(2),
+            slow_write_memory: create_step_memory(1),
+            write_memory: create_step_memory(4),
+            retained_step_memory: create_step_memory(2),
+            file_memory: WorkingMemory::new(account, MemoryShare::FileBuffers),
+            indexing_memory: WorkingMemory::new(account, MemoryShare::Indexing),
             merge_permits: Semaphore::new(options.max_background_jobs),
             indexing_permits: Semaphore::new(options.max_background_jobs),
             compaction_permits: Semaphore::new(options.max_background_jobs),

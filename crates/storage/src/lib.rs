@@ -39,7 +39,6 @@ mod term_budget;
 mod transaction;
 mod vector_column;
 mod view;
-mod working_memory;
 mod write;
 
 pub use checkpoint::{

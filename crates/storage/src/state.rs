@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use liveshard_index::EncodedVector;
 use liveshard_model::{ContentHash, Payload, PointId};
 use liveshard_rows::Row;
-use liveshard_runtime::PointMemory;
+use liveshard_runtime::MemoryCharge;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
@@ -35,7 +35,7 @@ pub(crate) struct State {
     pub row_allocator: RowAllocator,
     pub checkpoints: CheckpointQueue,
     pub memtable_usage: MemtableUsage,
-    point_memory: PointMemory,
+    point_memory: MemoryCharge,
     /// While field indexes are being built: the rows whose changes they have not seen yet.
     pub payload_changes: Option<RoaringBitmap>,
     /// While a sparse segment is being built: the rows that have been removed since its start.

@@ -9,14 +9,13 @@ use std::{
 use futures::future::try_join_all;
 use liveshard_model::{Payload, Result, limits};
 use liveshard_rows::Row;
-use liveshard_runtime::{Backoff, Pool};
+use liveshard_runtime::{Backoff, Pool, WorkingReservation};
 
 use crate::{
     ReplicaStore, ShardWrite, VectorColumn, VectorWrite, View, WriteOutcome,
     field_updates::PARSED_SIZE_FACTOR,
     store_writes::{JOB_COST_NS, MIN_MEASURED_PAYLOAD_BYTES, StepSize, estimate_parsing_bytes},
     transaction::{Failure, Mutation, PointProgress, StagedMutation, Transaction},
-    working_memory::Reservation,
 };
 
 /// The part of a transaction's result beyond the size of this many steps is evaluated twice: first
@@ -233,7 +232,7 @@ impl ReplicaStore {
         &self,
         plan: &Arc<StepPlan>,
         adds_records: bool,
-    ) -> Result<(Step, Reservation<'_>)> {
+    ) -> Result<(Step, WorkingReservation<'_>)> {
         let stored_rows: Vec<_> = plan.rows.iter().flatten().copied().collect();
         let mut backoff = Backoff::for_background();
         self.write_progress.fetch_add(1, Relaxed);
@@ -295,7 +294,7 @@ impl ReplicaStore {
     async fn apply_staged_step<'a>(
         &'a self,
         mut step: Step,
-        mut reservation: Reservation<'a>,
+        mut reservation: WorkingReservation<'a>,
         log_index: u64,
     ) -> Result<()> {
         let mut backoff = Backoff::for_background();

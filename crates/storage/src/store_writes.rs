@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use liveshard_model::{Payload, PointChange, Result, estimate_json_tree_bytes};
 use liveshard_payload_index::FieldIndex;
-use liveshard_runtime::MAX_INLINE_COST_NS;
+use liveshard_runtime::{MAX_INLINE_COST_NS, WorkingReservation};
 
 use crate::{
     ReplicaStore, ShardWrite, View, WriteOutcome,
@@ -16,7 +16,6 @@ use crate::{
     memtable_budget::{MemoryPressure, WriteAdmission},
     state::State,
     transaction::Mutation,
-    working_memory::Reservation,
 };
 
 /// The working memory of a full step of ordinary points.
@@ -128,7 +127,7 @@ impl ReplicaStore {
         &self,
         size: StepSize,
         adds_records: bool,
-    ) -> Result<Reservation<'_>> {
+    ) -> Result<WorkingReservation<'_>> {
         // The memtable copies each record.
         let byte_count =
             2 * size.record_bytes + usize::from(self.is_step_parsed(size)) * size.parsing_bytes;
@@ -171,7 +170,7 @@ impl ReplicaStore {
     pub(crate) async fn apply_step(
         &self,
         mutations: Vec<Mutation>,
-        _reservation: Reservation<'_>,
+        _reservation: WorkingReservation<'_>,
         log_index: u64,
     ) {
         let (runtime, budget) = (

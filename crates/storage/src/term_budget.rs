@@ -10,7 +10,7 @@ use tokio::time::Instant;
 /// The peak memory of a term that no other row has, while it is encoded, inserted or saved.
 const TERM_BYTES: u64 = 96;
 /// So few terms take about as much memory as the rest of their point.
-pub(crate) const MAX_UNRESERVED_TERM_COUNT: usize = 32;
+const MAX_UNRESERVED_TERM_COUNT: usize = 32;
 const MAX_HEADROOM_BYTES: u64 = 2 << 30;
 /// The available memory is read again after this time, or after reservations of this size.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,7 +37,7 @@ struct Usage {
 /// Covers terms until they are in their index, where they no longer count as available memory.
 pub(crate) struct TermReservation {
     budget: Arc<TermBudget>,
-    headroom_bytes: u64,
+    is_load: bool,
     byte_count: u64,
 }
 
@@ -50,11 +50,16 @@ impl TermBudget {
         }
     }
 
+    /// Whether a row of `term_count` terms that is being loaded needs a reservation.
+    pub fn requires_load_reservation(&self, term_count: usize) -> bool {
+        term_count > MAX_UNRESERVED_TERM_COUNT || self.runtime.get_memory_account().has_shortage()
+    }
+
     /// Returns an empty reservation for the terms of one row.
     pub fn create_reservation(self: &Arc<Self>) -> TermReservation {
         TermReservation {
             budget: self.clone(),
-            headroom_bytes: self.headroom_bytes,
+            is_load: false,
             byte_count: 0,
         }
     }
@@ -62,7 +67,7 @@ impl TermBudget {
     /// Leaves less headroom, so that a start loads all terms that the node had.
     pub fn create_load_reservation(self: &Arc<Self>) -> TermReservation {
         let mut reservation = self.create_reservation();
-        reservation.headroom_bytes /= 2;
+        reservation.is_load = true;
         reservation
     }
 }
@@ -77,9 +82,18 @@ impl TermReservation {
     pub fn try_cover_bytes(&mut self, byte_count: u64) -> bool {
         let runtime = &self.budget.runtime;
         let added_bytes = byte_count.saturating_sub(self.byte_count);
-        if byte_count <= MAX_UNRESERVED_TERM_COUNT as u64 * TERM_BYTES || added_bytes == 0 {
+        if added_bytes == 0 {
             return true;
         }
+        let account = runtime.get_memory_account();
+        let can_grow = match self.is_load {
+            true => !account.has_shortage(),
+            false => account.can_add_terms(),
+        };
+        if !can_grow || byte_count <= MAX_UNRESERVED_TERM_COUNT as u64 * TERM_BYTES {
+            return can_grow;
+        }
+        let headroom_bytes = self.budget.headroom_bytes >> u32::from(self.is_load);
         let mut usage = self.budget.usage.lock();
         if usage.unsampled_bytes + added_bytes > MAX_UNSAMPLED_BYTES
             || (usage.sample_time).is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL)
@@ -88,7 +102,7 @@ impl TermReservation {
             usage.sampled_bytes = available_bytes.saturating_sub(usage.reserved_bytes);
             (usage.sample_time, usage.unsampled_bytes) = (Some(Instant::now()), 0);
         }
-        if usage.unsampled_bytes + added_bytes + self.headroom_bytes > usage.sampled_bytes {
+        if usage.unsampled_bytes + added_bytes + headroom_bytes > usage.sampled_bytes {
             return false;
         }
         usage.unsampled_bytes += added_bytes;

@@ -10,7 +10,7 @@ use liveshard_cluster::Cluster;
 use liveshard_model::{Error, GlobalShardId, NodeId, ReplicaId, TransferId};
 use liveshard_replica::{ShardReplica, ShardTable};
 use liveshard_replication::Replication;
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{MemoryShare, Runtime, WorkingMemory};
 use liveshard_shard_map::ShardMap;
 use liveshard_storage::StorageContext;
 use liveshard_transport::Transport;
@@ -46,7 +46,7 @@ pub(crate) struct Context {
 /// Bounds the memory of the downloads from one kind of source.
 pub(crate) struct DownloadPermits {
     /// Limits the downloads of restores, each of which buffers chunks of several files.
-    pub restore_permits: Semaphore,
+    pub restore_memory: WorkingMemory,
     /// One permit: a codebook is buffered whole, and concurrent installs need the same one.
     pub codebook_permit: Semaphore,
 }
@@ -54,7 +54,10 @@ pub(crate) struct DownloadPermits {
 impl DownloadPermits {
     pub fn new(runtime: &Runtime) -> Self {
         Self {
-            restore_permits: Semaphore::new(crate::restore::compute_max_download_count(runtime)),
+            restore_memory: WorkingMemory::new(
+                runtime.get_memory_account(),
+                MemoryShare::RestoreDownloads,
+            ),
             codebook_permit: Semaphore::new(1),
         }
     }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, NodeId, Result, SpaceLevel, compute_reserve_bytes};
-use liveshard_runtime::{Backoff, SpacePurpose};
+use liveshard_runtime::{Backoff, MemoryCharge, SpacePurpose};
 
 use liveshard_shard_map::{ShardMap, Transfer};
 use liveshard_storage::{Manifest, SpaceClaim, StoredCodebook};
@@ -33,6 +33,8 @@ pub(crate) struct Installer {
     staging: Arc<Staging>,
     /// Keeps the codebooks of the staged manifest until the replica references them.
     codebooks: Vec<Arc<StoredCodebook>>,
+    /// Keeps new points and other transfers from the memory that the staged manifest needs.
+    point_memory: Option<MemoryCharge>,
     /// Selects the source of the next manifest.
     attempt_count: usize,
     /// The source of a copy that ended through no fault of it. Only its next checkpoint has the same
@@ -63,6 +65,7 @@ impl Installer {
             target,
             staging,
             codebooks: Vec::new(),
+            point_memory: None,
             attempt_count: 0,
             resumed_source_id: None,
             growth_bytes: None,
@@ -177,6 +180,11 @@ impl Installer {
             )));
         }
         let transfer_id = self.find_transfer_id();
+        self.point_memory = None;
+        // A voter's node already had these points, and a running replica is charged.
+        if transfer_id.is_some() && self.growth_bytes.is_none() {
+            self.point_memory = Some(manifest.reserve_point_memory(&context.storage)?);
+        }
         tracing::info!(transfer_id, %source_id, log_index, size_bytes, "staging a checkpoint");
 
         let start_time = Instant::now();
@@ -265,6 +273,7 @@ impl Installer {
     /// Reports that the replica is open. A transfer keeps its failure count until it is decided.
     pub fn record_start(&mut self) {
         self.codebooks.clear();
+        self.point_memory = None;
         self.outage = None;
         if !self.is_transfer_target() {
             self.failure_count = 0;

@@ -9,7 +9,7 @@ use liveshard_model::{
     ClusterVersion, Error, ReplicaId, Result, ShardId, format::has_positional_encoding,
 };
 use liveshard_replica::ShardReplica;
-use liveshard_runtime::{Backoff, MemoryShare, Runtime, SpacePurpose};
+use liveshard_runtime::{Backoff, MemoryCharge, SpacePurpose};
 use liveshard_shard_map::{FileLocation, Restore, Shard, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook, prepare_import};
 use tokio::time::Instant;
@@ -23,12 +23,6 @@ const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(300);
 /// The approximate size of the buffers of one replica's download.
 const DOWNLOAD_MEMORY_BYTES: u64 = 24 << 20;
 
-/// The limit for one kind of source.
-pub(crate) fn compute_max_download_count(runtime: &Runtime) -> usize {
-    let share_bytes = (runtime.get_memory_account()).get_share_bytes(MemoryShare::RestoreDownloads);
-    (share_bytes / DOWNLOAD_MEMORY_BYTES).max(1) as usize
-}
-
 pub(crate) struct RestoreInstaller {
     pub context: Arc<Context>,
     pub restore: Arc<Restore>,
@@ -40,7 +34,9 @@ pub(crate) struct RestoreInstaller {
 impl RestoreInstaller {
     /// Returns once the map has decided the restore, and nothing writes to the directories.
     pub async fn run_until_decided(self) {
-        match self.install_with_retries().await {
+        // The replica is loaded only after the decision.
+        let mut point_memory = None;
+        match self.install_with_retries(&mut point_memory).await {
             // The checkpoint retains its codebooks.
             Ok(_checkpoint) => {
                 self.context
@@ -57,12 +53,18 @@ impl RestoreInstaller {
         }
     }
 
-    async fn install_with_retries(&self) -> Result<Arc<Checkpoint>> {
+    async fn install_with_retries(
+        &self,
+        point_memory: &mut Option<MemoryCharge>,
+    ) -> Result<Arc<Checkpoint>> {
         let (mut max_staged_bytes, mut first_failure_time) = (0, None);
         let mut backoff = Backoff::for_background();
         let mut is_source_unavailable = false;
         loop {
-            let error = match self.install_files(is_source_unavailable).await {
+            let error = match self
+                .install_files(is_source_unavailable, point_memory)
+                .await
+            {
                 Ok(checkpoint) => return Ok(checkpoint),
                 Err(error) => error,
             };
@@ -101,14 +103,18 @@ impl RestoreInstaller {
         }
     }
 
-    async fn install_files(&self, is_source_unavailable: bool) -> Result<Arc<Checkpoint>> {
+    async fn install_files(
+        &self,
+        is_source_unavailable: bool,
+        point_memory: &mut Option<MemoryCharge>,
+    ) -> Result<Arc<Checkpoint>> {
         match self.verify_install().await {
             Err(Error::NotFound(_)) => {}
             result => return result,
         }
         // Only these two steps are cancelled, so no rename can overlap the start of the supervisor.
         let (manifest, _codebooks) = self
-            .run_while_undecided(self.stage_files(is_source_unavailable))
+            .run_while_undecided(self.stage_files(is_source_unavailable, point_memory))
             .await?;
         let manifest = (self.run_while_undecided(self.validate_content(manifest))).await?;
         let manifest = self.bind_schema(manifest)?;
@@ -155,6 +161,7 @@ impl RestoreInstaller {
     async fn stage_files(
         &self,
         is_source_unavailable: bool,
+        point_memory: &mut Option<MemoryCharge>,
     ) -> Result<(Manifest, Vec<Arc<StoredCodebook>>)> {
         let open_shard =
             || (self.context.snapshot_sources).open_shard(&self.restore.contents, self.shard_id);
@@ -166,8 +173,10 @@ impl RestoreInstaller {
             FileLocation::Snapshot { .. } => &self.context.peer_permits,
             FileLocation::Backup { .. } => &self.context.backup_store_permits,
         };
-        let _permit = permits.restore_permits.acquire().await;
+        let _memory = (permits.restore_memory.reserve_bytes(DOWNLOAD_MEMORY_BYTES)).await;
         let ShardSnapshot { manifest, source } = open_shard().await?;
+        *point_memory = None;
+        *point_memory = Some(manifest.reserve_point_memory(&self.context.storage)?);
         let codebooks = copy_codebooks(&self.context, permits, &source, &manifest).await?;
         self.staging
             .stage_files(&source, manifest.get_files(), SpacePurpose::Import)

@@ -14,21 +14,30 @@ pub(crate) async fn check_point_memory(
     command: &Bytes,
 ) -> Result<(), ProposalFailure> {
     let status = replica.get_group().get_status();
-    let is_full = |node_id| match node_id == server.cluster.get_node_id() {
-        true => server.runtime.get_memory_account().is_full(),
-        false => server.peer_pressures.is_memory_full(node_id),
-    };
-    let full_voter =
-        (status.effective_configuration.list_voters()).find(|voter| is_full(voter.node_id));
-    match full_voter {
-        Some(voter) if status.is_leader && has_new_point(replica, command.clone()).await => {
-            Err(match server.runtime.get_cluster_version() {
-                version if version >= ClusterVersion::V4 => {
-                    ProposalFailure::MemoryFull(voter.node_id)
-                }
-                _ => ProposeError::Overloaded(OverloadCause::Unspecified).into(),
-            })
-        }
-        _ => Ok(()),
+    let (account, peers) = (server.runtime.get_memory_account(), &server.peer_pressures);
+    let (mut full_id, mut short_id) = (None, None);
+    for node_id in (status.effective_configuration.list_voters()).map(|voter| voter.node_id) {
+        let (is_full, has_shortage) = match node_id == server.cluster.get_node_id() {
+            true => (account.is_full(), account.has_shortage()),
+            false => (
+                peers.is_memory_full(node_id),
+                peers.has_memory_shortage(node_id),
+            ),
+        };
+        full_id = full_id.or(is_full.then_some(node_id));
+        short_id = short_id.or(has_shortage.then_some(node_id));
     }
+    if full_id.or(short_id).is_none()
+        || !status.is_leader
+        || !has_new_point(replica, command.clone()).await
+    {
+        return Ok(());
+    }
+    Err(match (full_id, short_id) {
+        _ if server.runtime.get_cluster_version() < ClusterVersion::V4 => {
+            ProposeError::Overloaded(OverloadCause::Unspecified).into()
+        }
+        (Some(node_id), _) => ProposalFailure::MemoryFull(node_id),
+        (None, node_id) => ProposalFailure::MemoryShortage(node_id.expect("a voter lacks memory")),
+    })
 }

@@ -30,6 +30,8 @@ pub(crate) struct PressureReport {
     flush_backlogs: BTreeSet<GlobalShardId>,
     /// The result of `MemoryAccount::is_full`.
     is_memory_full: bool,
+    /// The result of `MemoryAccount::has_shortage`.
+    has_memory_shortage: bool,
     /// The disk space for writes, if it is at most `MAX_REPORTED_SPACE_BYTES`.
     available_space_bytes: Option<u64>,
 }
@@ -56,6 +58,10 @@ impl PeerPressures {
 
     pub fn is_memory_full(&self, node_id: NodeId) -> bool {
         self.matches_report(node_id, |report| report.is_memory_full)
+    }
+
+    pub fn has_memory_shortage(&self, node_id: NodeId) -> bool {
+        self.matches_report(node_id, |report| report.has_memory_shortage)
     }
 
     pub fn lacks_space(&self, node_id: NodeId, byte_count: u64) -> bool {
@@ -102,9 +108,11 @@ fn create_reports(
 ) -> BTreeMap<NodeId, PressureReport> {
     let mut reports = BTreeMap::<_, PressureReport>::new();
     let is_memory_full = runtime.get_memory_account().is_full();
+    let has_memory_shortage = runtime.get_memory_account().has_shortage();
     let space_bytes = (runtime.get_space_budget()).get_available_bytes(SpacePurpose::Write);
     let available_space_bytes = (space_bytes <= MAX_REPORTED_SPACE_BYTES).then_some(space_bytes);
-    let affects_all_shards = is_memory_full || available_space_bytes.is_some();
+    let affects_all_shards =
+        is_memory_full || has_memory_shortage || available_space_bytes.is_some();
     let has_flush_backlog = storage.has_flush_backlog();
     if runtime.get_cluster_version() < ClusterVersion::V4
         || !(affects_all_shards || has_flush_backlog)
@@ -118,6 +126,7 @@ fn create_reports(
             for voter in configuration.list_voters() {
                 let report = reports.entry(voter.node_id).or_default();
                 report.is_memory_full = is_memory_full;
+                report.has_memory_shortage = has_memory_shortage;
                 report.available_space_bytes = available_space_bytes;
                 (report.flush_backlogs).extend(is_lagging.then_some(global_shard_id));
             }

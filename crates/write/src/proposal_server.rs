@@ -52,6 +52,9 @@ pub(crate) enum ProposalFailure {
     /// Needs cluster version 4.
     #[error("the points on peer {0} have reached their limit of its memory")]
     MemoryFull(NodeId),
+    /// Needs cluster version 4.
+    #[error("peer {0} has too little available memory for new points")]
+    MemoryShortage(NodeId),
 }
 
 impl ProposalFailure {
@@ -78,7 +81,9 @@ impl ProposalFailure {
     pub(crate) fn is_overload(&self) -> bool {
         matches!(
             self,
-            Self::Propose(ProposeError::Overloaded(_)) | Self::Rpc(RpcError::Overloaded)
+            Self::Propose(ProposeError::Overloaded(_))
+                | Self::Rpc(RpcError::Overloaded)
+                | Self::MemoryShortage(_)
         )
     }
 }

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_runtime::{MemoryShare, Pool, Runtime};
+use liveshard_runtime::{MemoryAccount, MemoryCharge, MemoryShare, Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -33,7 +33,9 @@ const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct AnonymousClients {
     connections: Mutex<Connections>,
-    /// Of the connections that have sent data.
+    account: Arc<MemoryAccount>,
+    /// Of the connections that have sent data. Further ones borrow their memory.
+    guaranteed_connection_count: usize,
     max_connection_count: usize,
     /// Lets one connection at a time poll for capacity.
     activation_permit: Semaphore,
@@ -57,6 +59,7 @@ struct Entry {
     accept_time: Instant,
     /// When the connection received its buffers.
     activation_time: Option<Instant>,
+    borrowed_memory: Option<MemoryCharge>,
     /// Whether the connection is above `max_connections`, so that closing it would admit no other.
     is_refused: bool,
     request_count: usize,
@@ -98,13 +101,19 @@ impl Connections {
 
 impl AnonymousClients {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
-        let share_bytes =
-            (runtime.get_memory_account()).get_share_bytes(MemoryShare::AnonymousConnections);
-        let connection_count = share_bytes / CONNECTION_MEMORY_BYTES;
+        let (account, share) = (
+            runtime.get_memory_account(),
+            MemoryShare::AnonymousConnections,
+        );
+        let count_connections = |byte_count| {
+            PROTECTED_CONNECTION_COUNT.max((byte_count / CONNECTION_MEMORY_BYTES) as usize)
+        };
         let thread_count = runtime.get_thread_count(Pool::Query).div_ceil(4);
         Arc::new(Self {
             connections: Mutex::default(),
-            max_connection_count: PROTECTED_CONNECTION_COUNT.max(connection_count as usize),
+            account: account.clone(),
+            guaranteed_connection_count: count_connections(account.get_share_bytes(share)),
+            max_connection_count: count_connections(account.get_max_share_bytes(share)),
             activation_permit: Semaphore::new(1),
             proxied_request_permits: Arc::new(Semaphore::new(MAX_ANONYMOUS_REQUEST_COUNT)),
             poll_permits: Arc::new(Semaphore::new(thread_count)),
@@ -130,16 +139,25 @@ impl AnonymousClients {
     /// request.
     fn try_activate_connection(&self, id: u64) -> bool {
         let mut connections = self.connections.lock();
-        if connections.activations.len() >= self.max_connection_count
+        let active_count = connections.activations.len();
+        let mut borrowed_memory = (self.guaranteed_connection_count..self.max_connection_count)
+            .contains(&active_count)
+            .then(|| self.account.try_borrow_bytes(CONNECTION_MEMORY_BYTES))
+            .flatten();
+        if active_count >= self.guaranteed_connection_count
+            && borrowed_memory.is_none()
             && let Some(&(time, oldest_id)) = connections.activations.first()
         {
             if time.elapsed() < PROTECTION_DURATION {
                 return false;
             }
+            let oldest = connections.entries.get_mut(&oldest_id);
+            borrowed_memory = oldest.and_then(|entry| entry.borrowed_memory.take());
             connections.evict_connection(oldest_id);
         }
         if let Some(mut entry) = connections.remove_entry(id) {
             entry.activation_time = Some(Instant::now());
+            entry.borrowed_memory = borrowed_memory;
             connections.insert_entry(id, entry);
         }
         true
@@ -158,6 +176,7 @@ impl AnonymousClients {
             let entry = Entry {
                 accept_time: Instant::now(),
                 activation_time: None,
+                borrowed_memory: None,
                 is_refused,
                 request_count: 0,
                 eviction: eviction.clone(),

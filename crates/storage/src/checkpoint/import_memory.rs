@@ -8,13 +8,14 @@ use std::sync::{
 
 use liveshard_model::{Error, FieldType, Result};
 use liveshard_rows::Row;
+use liveshard_runtime::MemoryCharge;
 
 use super::{
     Checkpoint, Manifest,
     field_file::decode_field_file,
     row_table::{POINT_FORMAT, PointFile, TableKey},
 };
-use crate::StorageContext;
+use crate::{StorageContext, codebook_store::RESIDENT_SIZE_FACTOR};
 
 /// The approximate ratio of decoded to stored bytes in a manifest, a footer, a point file or a field file.
 pub const DECODED_SIZE_FACTOR: u64 = 8;
@@ -25,14 +26,14 @@ const COLUMN_BYTES_PER_ROW: u64 = 16;
 /// Memory that an upload is about to use. Dropping it releases the reservation.
 pub struct ImportMemory {
     context: Arc<StorageContext>,
-    reserved_bytes: u64,
+    charge: MemoryCharge,
 }
 
 impl ImportMemory {
     pub fn new(context: &Arc<StorageContext>) -> Self {
         Self {
             context: context.clone(),
-            reserved_bytes: 0,
+            charge: context.runtime.get_memory_account().borrow_bytes(0, 0),
         }
     }
 
@@ -40,8 +41,9 @@ impl ImportMemory {
     pub fn reserve_bytes(&mut self, byte_count: u64) -> Result<()> {
         let limit_bytes = self.context.runtime.get_available_memory_bytes() / 4 * 3;
         // What this upload reserved earlier is in use by now, and so no longer counts as available.
-        let get_free_bytes =
-            |total_bytes: u64| limit_bytes.saturating_sub(total_bytes - self.reserved_bytes);
+        let get_free_bytes = |total_bytes: u64| {
+            limit_bytes.saturating_sub(total_bytes - self.charge.get_byte_count())
+        };
         let add_bytes = |total_bytes| {
             (byte_count <= get_free_bytes(total_bytes)).then(|| total_bytes + byte_count)
         };
@@ -52,7 +54,7 @@ impl ImportMemory {
                 get_free_bytes(total_bytes)
             )));
         }
-        self.reserved_bytes += byte_count;
+        (self.charge).set_byte_count(self.charge.get_byte_count() + byte_count);
         Ok(())
     }
 
@@ -63,7 +65,8 @@ impl ImportMemory {
 
 impl Drop for ImportMemory {
     fn drop(&mut self) {
-        self.get_total().fetch_sub(self.reserved_bytes, Relaxed);
+        self.get_total()
+            .fetch_sub(self.charge.get_byte_count(), Relaxed);
     }
 }
 
@@ -103,7 +106,10 @@ fn estimate_file_memory(checkpoint: &Checkpoint) -> u64 {
     });
     let footers = (manifest.logs.iter().flat_map(|log| &log.files))
         .map(|(hash, offset)| (get_size(hash).saturating_sub(*offset), DECODED_SIZE_FACTOR));
-    let codebooks = manifest.codebooks.iter().map(|file| (file.size_bytes, 2));
+    let codebooks = manifest
+        .codebooks
+        .iter()
+        .map(|file| (file.size_bytes, RESIDENT_SIZE_FACTOR));
     (tables.chain(footers).chain(codebooks))
         .map(|(size_bytes, factor)| size_bytes.saturating_mul(factor))
         .fold(0, u64::saturating_add)
@@ -131,4 +137,28 @@ async fn find_last_row(checkpoint: &Checkpoint) -> Result<Row> {
         }
     }
     Ok(last_row.unwrap_or(0))
+}
+
+impl Manifest {
+    /// Charges a low estimate of the memory of these points, until their replica is loaded. Indexes
+    /// of payloads and sparse vectors count with the size of their files.
+    pub fn reserve_point_memory(&self, context: &StorageContext) -> Result<MemoryCharge> {
+        let tables = (self.row_tables.iter()).filter(|(key, _)| **key != TableKey::Points);
+        let files = tables.flat_map(|(_, files)| files);
+        let sizes = files.filter_map(|(hash, _)| Some(self.find_file(*hash).ok()?.size_bytes));
+        let row_bytes = POINT_BYTES_PER_ROW + COLUMN_BYTES_PER_ROW * self.logs.len() as u64;
+        let byte_count = sizes.fold(
+            self.point_count.saturating_mul(row_bytes),
+            u64::saturating_add,
+        );
+        let account = context.runtime.get_memory_account();
+        account
+            .reserve_replica_bytes(byte_count)
+            .map_err(|free_bytes| {
+                Error::DiskFull(format!(
+                    "the points of the replica need about {byte_count} bytes of memory, but only \
+                 {free_bytes} bytes are free for points. Delete points, or add memory or peers"
+                ))
+            })
+    }
 }

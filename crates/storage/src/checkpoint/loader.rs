@@ -30,7 +30,7 @@ use crate::{
     records::{Extent, Layout, LayoutSnapshot, RecordFile, RecordLog, collect_sequences},
     replica::Replica,
     state::State,
-    term_budget::{MAX_UNRESERVED_TERM_COUNT, TermBudget},
+    term_budget::TermBudget,
 };
 
 const PARALLEL_FOOTER_READS: usize = 16;
@@ -445,7 +445,7 @@ fn load_field_file(
         let term_count = values.get_term_count();
         file_weight += compute_row_weight(term_count);
         // All fields of the node share the reference count of `budget`.
-        if term_count > MAX_UNRESERVED_TERM_COUNT {
+        if budget.requires_load_reservation(term_count) {
             let mut reservation = budget.create_load_reservation();
             match reservation.try_cover_terms(term_count) {
                 true => reservations.push(reservation),

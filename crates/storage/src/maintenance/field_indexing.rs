@@ -108,7 +108,10 @@ async fn index_rows(
         Pass::Scan => (ReadPriority::Bulk, Pool::Background),
         Pass::CatchUp | Pass::ThrottlingCatchUp => (ReadPriority::Foreground, Pool::Apply),
     };
-    let budget = replica.context.term_budget.clone();
+    let (budget, row_count) = (
+        replica.context.term_budget.clone(),
+        view.get_live_rows().len(),
+    );
     let remove_rows = move || {
         let (live_rows, removed_rows): (Vec<_>, Vec<_>) =
             (rows.iter()).partition(|&row| view.get_live_rows().contains(row));
@@ -121,7 +124,10 @@ async fn index_rows(
     let (mut indexes, rows) = runtime.run_blocking(pool, remove_rows).await;
     let batch_rows =
         replica.get_options().batch_rows << usize::from(pass == Pass::ThrottlingCatchUp);
+    let mut memory = runtime.get_memory_account().create_point_memory();
     for batch in log.split_batches(&rows, batch_rows, |row| log.get_sequence(row)) {
+        let sizes = (indexes.iter()).map(|(_, index)| index.estimate_resident_bytes(row_count));
+        memory.set_byte_count(sizes.sum::<usize>() as u64);
         let records = log.read_rows(batch, priority).await?;
         let mut _permit = None;
         match pass {

@@ -51,6 +51,11 @@ async fn run_step(replica: &Arc<Replica>, kind: StepKind) -> bool {
     if kind != StepKind::Columns {
         runtime.pass_failpoint("storage.merge").await;
     }
+    let _memory = (replica
+        .context
+        .indexing_memory
+        .reserve_bytes(input.estimate_output_bytes()))
+    .await;
     let mut output = replica.run_in_background(|| input.compute_output()).await;
     let mut max_row_count = u64::MAX;
     // Each pass marks the rows that changed during the previous one, while they become fewer.
@@ -117,6 +122,26 @@ struct StepOutput {
 }
 
 impl StepInput {
+    fn estimate_output_bytes(&self) -> u64 {
+        let (group, segments) = (&self.group, &self.group.segments[..]);
+        let count_rows = |segments: &[Arc<Segment>]| {
+            segments.iter().map(|segment| segment.get_row_count()).sum()
+        };
+        let range_row_count = self.range_row_count.min(group.rows.len()) as u64;
+        let row_count: u64 = match self.step {
+            Step::MergeSmallest(segment_count) => count_rows(&segments[..segment_count]),
+            Step::AddLevel(segment_count) => {
+                count_rows(&segments[segments.len() - segment_count..])
+            }
+            Step::MergeLevels(_) => range_row_count,
+            Step::CollectGarbage => range_row_count.max(count_rows(segments)),
+            // Columns share the codes of their postings.
+            Step::EncodeColumns => 0,
+        };
+        let (sample_row_count, sample_bytes) = group.measure_merged_postings();
+        row_count * sample_bytes / sample_row_count.max(1)
+    }
+
     fn compute_output(self) -> StepOutput {
         let (group, segments) = (&self.group, &self.group.segments[..]);
         let mut output = StepOutput {

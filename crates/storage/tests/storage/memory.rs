@@ -192,7 +192,7 @@ fn steps_with_long_texts_run_concurrently_unlike_those_with_many_values() {
     ] {
         run_simulation(1, async |simulation| {
             let node = simulation.add_node("a");
-            let stores = create_stores_with_memory(&node, 4 * MEMORY_BYTES, 4, 1).await;
+            let stores = create_stores(&node, 4, 1).await;
             for store in &stores {
                 store.set_index_targets(create_targets(None, &[("price", FieldType::Integer)]));
             }
@@ -242,7 +242,7 @@ fn operations_on_one_point_are_divided_into_jobs() {
 fn slow_operation_holds_neither_a_thread_nor_the_memory_of_other_writes() {
     run_simulation(1, async |simulation| {
         let node = simulation.add_node("a");
-        let stores = create_stores_with_memory(&node, 1 << 30, 2, 1).await;
+        let stores = create_stores_with_memory(&node, 256 << 20, 2, 1).await;
         let create_text_merge =
             |byte_count| create_merge(1, json!({"text": "x".repeat(byte_count)}));
         (stores[0].apply_write(2, create_text_merge(1 << 20)).await).unwrap();

@@ -20,7 +20,7 @@ fn node_with_little_memory_downloads_few_shards_at_a_time() {
         workload.load_static_points(400).await;
         let expected_points = fixture.read_points(SOURCE).await;
         let backup = create_backup(host.clone()).await.unwrap();
-        host.machine.set_available_memory_bytes(2 << 30);
+        host.machine.set_available_memory_bytes(512 << 20);
         host.restart_process();
         wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
 
