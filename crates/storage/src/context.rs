@@ -83,6 +83,10 @@ impl StorageContext {
         }))
     }
 
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
     pub fn get_codebook_store(&self) -> &CodebookStore {
         &self.codebook_store
     }

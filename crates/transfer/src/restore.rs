@@ -234,6 +234,7 @@ impl RestoreInstaller {
         );
         let error = match cause {
             Error::DiskFull(_) => Error::DiskFull(message),
+            Error::OutOfRange(_) => Error::OutOfRange(message),
             _ => Error::Internal(message),
         };
         let command = SnapshotCommand::AbortRestore {

@@ -59,16 +59,21 @@ impl TestCluster {
         update_options: impl Fn(&mut NodeOptions),
     ) -> Self {
         let cluster = Self::new(simulation, host_count);
-        for host in cluster.list_hosts() {
+        cluster.start_hosts(update_options).await;
+        cluster
+    }
+
+    /// Like `start_with_options`, for the hosts of `new`.
+    pub async fn start_hosts(&self, update_options: impl Fn(&mut NodeOptions)) {
+        for host in self.list_hosts() {
             host.update_options(&update_options);
             host.restart_process();
         }
         wait_until(RECOVERY_TIMEOUT, || {
-            cluster.list_hosts().iter().all(Host::is_ready)
+            self.list_hosts().iter().all(Host::is_ready)
         })
         .await;
-        cluster.wait_for_convergence().await;
-        cluster
+        self.wait_for_convergence().await;
     }
 
     /// Adds a host on which no process runs yet.

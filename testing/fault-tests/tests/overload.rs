@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use futures::future::{join, join_all};
 use liveshard_fault_tests::{
-    Host, TestCluster, create_collection_request, create_point, create_write_request,
+    Host, TestCluster, assert_error_contains, create_collection_request, create_point,
+    create_write_request,
 };
 use liveshard_history::Write;
 use liveshard_model::*;
@@ -303,5 +304,143 @@ fn high_network_latency_causes_no_refusals() {
         }
         simulation.get_network().set_latency_ms(110..=110);
         run_bulk_load(&cluster, 100, BATCH_POINT_COUNT, 8).await;
+    });
+}
+
+const SMALL_MEMORY_BYTES: u64 = 4 << 20;
+
+/// Starts one host per element of `memory_sizes`, with a collection of one replica on host 0.
+async fn start_small_hosts(simulation: &Simulation, memory_sizes: &[u64]) -> TestCluster {
+    let cluster = TestCluster::new(simulation, memory_sizes.len());
+    for (host, &byte_count) in cluster.list_hosts().iter().zip(memory_sizes) {
+        host.machine.set_available_memory_bytes(byte_count);
+    }
+    (cluster.start_hosts(|options| options.storage = StorageOptions::default())).await;
+    let request = create_collection_request(1, 1);
+    (cluster.get_host(0))
+        .run_request(async |node| node.create_collection(NAME, request).await)
+        .await
+        .unwrap();
+    assert_eq!(cluster.list_first_shard_hosts(NAME)[0].index, 0);
+    cluster
+}
+
+/// Gives each point `value_count` values that no other point has.
+async fn upsert_values(host: &Host, keys: Range<u64>, value_count: u64) -> Result<u64> {
+    let points = keys.map(|key| {
+        let values = Vec::from_iter(key * 100..key * 100 + value_count);
+        let object = JsonObject::from_iter([("values".into(), values.into())]);
+        Point {
+            payload: Payload::from_object(&object),
+            ..create_point(key, 0)
+        }
+    });
+    let request = WriteRequest::Upsert(points.collect());
+    host.run_request(async |node| node.write_points(NAME, request).await)
+        .await
+}
+
+async fn create_value_index(host: &Host) {
+    let (key, field_type) = ("values".parse().unwrap(), FieldType::Integer);
+    let schema = Some(FieldSchema {
+        field_type,
+        tuning: Payload::default(),
+    });
+    (host.run_request(async |node| node.set_payload_index(NAME, key, schema).await))
+        .await
+        .unwrap();
+}
+
+fn get_point_bytes(host: &Host) -> u64 {
+    let node = host.get_node();
+    let runtime = node.get_storage().unwrap().get_runtime();
+    runtime.get_memory_account().get_point_bytes()
+}
+
+#[test]
+fn updates_and_new_indexes_omit_the_terms_that_exceed_the_memory() {
+    const POINT_COUNT: u64 = 6_000;
+    for is_update in [true, false] {
+        run_simulation(1, async |simulation| {
+            let host = start_small_hosts(&simulation, &[SMALL_MEMORY_BYTES])
+                .await
+                .get_host(0);
+            let upsert_points = async |value_count| {
+                for key in (0..POINT_COUNT).step_by(100) {
+                    upsert_values(&host, key..key + 100, value_count)
+                        .await
+                        .unwrap();
+                }
+            };
+            upsert_points(if is_update { 1 } else { 30 }).await;
+            create_value_index(&host).await;
+            if is_update {
+                upsert_points(30).await;
+            }
+            sleep(Duration::from_secs(30)).await;
+            let point_bytes = get_point_bytes(&host);
+            let expected_range = SMALL_MEMORY_BYTES / 2..SMALL_MEMORY_BYTES * 3 / 4;
+            assert!(expected_range.contains(&point_bytes), "{point_bytes} bytes");
+
+            let values = (0..POINT_COUNT).map(|key| MatchValue::Integer(key as i64 * 100 + 29));
+            let condition = Condition::Field {
+                key: "values".parse().unwrap(),
+                predicate: Predicate::MatchAny(values.collect()),
+            };
+            let count =
+                host.run_request(async |node| node.count_points(NAME, condition.into()).await);
+            assert_eq!(count.await, Ok(POINT_COUNT));
+        });
+    }
+}
+
+#[test]
+fn measured_shortage_delays_only_new_points() {
+    run_simulation(1, async |simulation| {
+        let host = start_small_hosts(&simulation, &[SMALL_MEMORY_BYTES])
+            .await
+            .get_host(0);
+        let mut point_count = 0;
+        while get_point_bytes(&host) < SMALL_MEMORY_BYTES * 2 / 5 {
+            (upsert_values(&host, point_count..point_count + 100, 0).await).unwrap();
+            point_count += 100;
+        }
+        host.machine
+            .set_available_memory_bytes(SMALL_MEMORY_BYTES / 10);
+        sleep(Duration::from_secs(1)).await;
+        let insert_point = || upsert_values(&host, point_count..point_count + 1, 0);
+        assert_error_contains(insert_point().await, "too little available memory");
+        upsert_values(&host, 0..100, 0).await.unwrap();
+        let end_shortage = async {
+            sleep(Duration::from_secs(1)).await;
+            host.machine
+                .set_available_memory_bytes(SMALL_MEMORY_BYTES / 2);
+        };
+        join(insert_point(), end_shortage).await.0.unwrap();
+    });
+}
+
+#[test]
+fn replica_does_not_move_to_a_node_without_memory_for_its_points() {
+    const POINT_COUNT: u64 = 40_000;
+    run_simulation(1, async |simulation| {
+        let cluster = start_small_hosts(&simulation, &[1 << 30, SMALL_MEMORY_BYTES]).await;
+        let (source, target) = (cluster.get_host(0), cluster.get_host(1));
+        for key in (0..POINT_COUNT).step_by(1_000) {
+            upsert_values(&source, key..key + 1_000, 0).await.unwrap();
+        }
+        let operation = ShardOperation::Move {
+            from_node_id: source.get_node_id(),
+            to_node_id: target.get_node_id(),
+        };
+        let request =
+            source.run_request(async |node| node.change_shard(NAME, ShardId(0), operation).await);
+        request.await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let shard = cluster.get_collection(NAME).shards[0].clone();
+        assert!(shard.transfer.is_none());
+        assert_eq!(shard.list_node_ids(), [source.get_node_id()]);
+        assert!(get_point_bytes(&target) < SMALL_MEMORY_BYTES / 2);
+        assert_eq!(count_points(&target).await, Ok(POINT_COUNT));
     });
 }

@@ -50,3 +50,10 @@ fn guarantees_hold_during_changes_of_vector_names() {
         run_random_faults(seed);
     }
 }
+
+#[test]
+fn guarantees_hold_during_write_floods() {
+    for seed in (3004..3054).step_by(5) {
+        run_random_faults(seed);
+    }
+}

@@ -48,11 +48,31 @@ pub(super) fn run_and_release_memory(job: impl FnOnce()) {
 /// Returns 0 if `/proc` cannot be read.
 pub(super) fn read_available_memory_bytes() -> u64 {
     let machine_bytes = Meminfo::current().ok().and_then(|info| info.mem_available);
+    let statistics = fs::read_to_string("/proc/spl/kstat/zfs/arcstats").unwrap_or_default();
+    let machine_bytes = machine_bytes.map(|bytes| bytes + compute_evictable_arc_bytes(&statistics));
     let cgroups = Process::myself().and_then(|process| process.cgroups());
     let cgroup_bytes = cgroups.into_iter().flatten().flat_map(|cgroup| {
         (CGROUP_MOUNTS.iter()).filter_map(move |mount| read_cgroup_headroom(mount, &cgroup))
     });
     cgroup_bytes.fold(machine_bytes.unwrap_or(0), u64::min)
+}
+
+/// ZFS shrinks its cache under memory pressure, but `MemAvailable` does not count it.
+fn compute_evictable_arc_bytes(statistics: &str) -> u64 {
+    let find_value = |name| {
+        let mut rows = statistics.lines().map(str::split_whitespace);
+        rows.find_map(|mut row| {
+            row.next()
+                .filter(|&key| key == name)
+                .and(row.last())?
+                .parse()
+                .ok()
+        })
+    };
+    match (find_value("size"), find_value("c_min")) {
+        (Some(size_bytes), Some(min_bytes)) => u64::saturating_sub(size_bytes, min_bytes),
+        _ => 0,
+    }
 }
 
 /// Returns the least difference between a limit and the anonymous memory, over `cgroup` and its
@@ -109,6 +129,13 @@ mod tests {
         let line = format!("2 1 0:1 {mount_root} {mount_point} rw - {file_system}");
         let cgroups = ProcessCGroups::from_buf_read(membership.as_bytes()).unwrap();
         read_cgroup_headroom(&MountInfo::from_line(&line).unwrap(), &cgroups.0[0])
+    }
+
+    #[test]
+    fn zfs_cache_above_its_minimum_is_available() {
+        let statistics = "name type data\nc_min  4  100\ndata_size  4  7\nsize  4  900\n";
+        assert_eq!(compute_evictable_arc_bytes(statistics), 800);
+        assert_eq!(compute_evictable_arc_bytes(""), 0);
     }
 
     #[test]

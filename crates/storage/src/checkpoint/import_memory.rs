@@ -155,7 +155,7 @@ impl Manifest {
         account
             .reserve_replica_bytes(byte_count)
             .map_err(|free_bytes| {
-                Error::DiskFull(format!(
+                Error::OutOfRange(format!(
                     "the points of the replica need about {byte_count} bytes of memory, but only \
                  {free_bytes} bytes are free for points. Delete points, or add memory or peers"
                 ))

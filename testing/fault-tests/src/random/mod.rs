@@ -3,6 +3,7 @@
 
 mod disk_loss;
 mod faults;
+mod floods;
 mod index_changes;
 mod lasting_faults;
 mod lost_nodes;
@@ -27,6 +28,7 @@ use std::{
 
 use futures::future::join_all;
 use liveshard_model::{ClusterVersion, NodeId};
+use liveshard_node::NodeOptions;
 use liveshard_simulator::{DiskImage, Simulation, run_simulation};
 use strum::VariantArray;
 use tokio::time::Instant;
@@ -43,6 +45,7 @@ const TRAINED_POINT_COUNT: u64 = 2048;
 /// Lower seeds belong to fixed tests, which keep their workload.
 const FIRST_FENCE_CHECK_SEED: u64 = 1000;
 const FIRST_VECTOR_CHECK_SEED: u64 = 2000;
+const FIRST_FLOOD_SEED: u64 = 3000;
 /// The steps of a transfer that can take minutes.
 const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
     "transfer.create_checkpoint",
@@ -86,6 +89,7 @@ struct Scenario {
     changes_indexes: bool,
     writes_during_restores: bool,
     changes_vector_names: bool,
+    floods_writes: bool,
 }
 
 impl Scenario {
@@ -112,6 +116,7 @@ impl Scenario {
             changes_indexes: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 1,
             writes_during_restores: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 2,
             changes_vector_names: seed >= FIRST_VECTOR_CHECK_SEED && seed % 5 == 3,
+            floods_writes: seed >= FIRST_FLOOD_SEED && seed % 5 == 4,
         }
     }
 }
@@ -172,13 +177,20 @@ pub fn run_random_faults(seed: u64) -> RunSummary {
 impl Run {
     async fn start(simulation: Simulation, seed: u64) -> Self {
         let scenario = Scenario::from_simulation(&simulation, seed);
-        let cluster =
-            TestCluster::start_with_options(&simulation, scenario.host_count, |options| {
-                if options.cluster.bootstrap {
-                    options.cluster.max_cluster_version = scenario.initial_cluster_version;
-                }
-            })
-            .await;
+        let cluster = TestCluster::new(&simulation, scenario.host_count);
+        for host in cluster
+            .list_hosts()
+            .iter()
+            .filter(|_| scenario.floods_writes)
+        {
+            floods::limit_memory(host, seed);
+        }
+        let update_options = |options: &mut NodeOptions| {
+            if options.cluster.bootstrap {
+                options.cluster.max_cluster_version = scenario.initial_cluster_version;
+            }
+        };
+        cluster.start_hosts(update_options).await;
         cluster
             .get_host(0)
             .update_options(|options| options.cluster.max_cluster_version = ClusterVersion::LATEST);
@@ -252,6 +264,7 @@ impl Run {
                 self.workload.load_static_points(TRAINED_POINT_COUNT).await;
             }
         };
+        let mut refused_keys = BTreeSet::new();
         tokio::join!(
             join_all((0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())),
             self.send_operator_requests(),
@@ -262,6 +275,7 @@ impl Run {
             async {
                 self.check_index_changes().await;
                 self.check_vector_names().await;
+                refused_keys = self.flood_with_writes().await;
             },
             self.check_restore_writes(),
             load_training_points,
@@ -271,7 +285,9 @@ impl Run {
         self.workload.stop_clients().await;
         self.wait_for_all_processes().await;
         self.recover_shards_founded_on_lost_disks().await;
+        self.check_flood(&refused_keys).await;
         self.finish_step().await;
+        self.check_memory_accounts().await;
         self.check_lasting_fault().await;
         self.check_final_reboot().await;
         match self.simulation.generate_bool(0.5) {
