@@ -62,9 +62,9 @@ impl SpaceMonitor {
     async fn update_level(&mut self, storage: &StorageContext, wal: &Wal) -> io::Result<Duration> {
         let space = self.runtime.measure_space().await?;
         let budget = self.runtime.get_space_budget();
-        let unflushed_bytes = storage.get_unflushed_bytes();
+        let unsaved_bytes = storage.estimate_unsaved_bytes();
         let available_bytes =
-            (space.free_bytes).saturating_sub(unflushed_bytes + budget.get_reserved_file_bytes());
+            (space.free_bytes).saturating_sub(unsaved_bytes + budget.get_reserved_file_bytes());
         let reserve_bytes = compute_reserve_bytes(space.total_bytes);
         let previous_level = storage.get_space_level();
         let mut level = previous_level
@@ -75,7 +75,7 @@ impl SpaceMonitor {
         if has_claim {
             level = level.max(SpaceLevel::Low);
         }
-        budget.record_usage(level, unflushed_bytes);
+        budget.record_usage(level, unsaved_bytes);
         if level != previous_level {
             tracing::warn!(
                 ?level,

@@ -32,7 +32,7 @@ pub struct SpaceBudget(Mutex<State>);
 struct State {
     /// `None` until the first measurement.
     space: Option<DiskSpace>,
-    unflushed_bytes: u64,
+    unsaved_bytes: u64,
     reserved_write_bytes: u64,
     reserved_file_bytes: u64,
     /// The sum of all ended reservations. It never decreases.
@@ -53,8 +53,8 @@ impl State {
         };
         let reserve_bytes = compute_reserve_bytes(space.total_bytes);
         space.free_bytes.saturating_sub(match purpose {
-            SpacePurpose::Import => self.unflushed_bytes + reserve_bytes,
-            SpacePurpose::Write => self.unflushed_bytes + reserve_bytes / 2,
+            SpacePurpose::Import => self.unsaved_bytes + reserve_bytes,
+            SpacePurpose::Write => self.unsaved_bytes + reserve_bytes / 2,
             SpacePurpose::Replacement => MAX_COMMIT_HEADROOM_BYTES.min(reserve_bytes / 8),
         })
     }
@@ -119,10 +119,10 @@ impl SpaceBudget {
         self.0.lock().reserved_file_bytes
     }
 
-    /// Records the node's `level`, and the `unflushed_bytes` that flushes will add to the disk.
-    pub fn record_usage(&self, level: SpaceLevel, unflushed_bytes: u64) {
+    /// Records the node's `level`, and the `unsaved_bytes` that flushes and checkpoints will add to the disk.
+    pub fn record_usage(&self, level: SpaceLevel, unsaved_bytes: u64) {
         let mut state = self.0.lock();
-        state.unflushed_bytes = unflushed_bytes;
+        state.unsaved_bytes = unsaved_bytes;
         state.max_exhausted_free_bytes = (state.space.map(|space| space.free_bytes))
             .max(state.max_exhausted_free_bytes)
             .filter(|_| level == SpaceLevel::Exhausted);

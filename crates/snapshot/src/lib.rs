@@ -17,6 +17,7 @@ mod restore_config;
 mod restore_coordinator;
 mod restore_driver;
 mod restore_progress;
+mod restore_space;
 mod seeding;
 mod server;
 mod snapshot_hashes;

@@ -22,6 +22,7 @@ use crate::{
     restore_progress::{
         MINORITY_TIMEOUT, POLL_INTERVAL, collect_report, is_node_down_for, wait_for_decision,
     },
+    restore_space::find_full_nodes,
 };
 
 /// A restore is aborted once the majority of a shard has been down for this long.
@@ -131,15 +132,24 @@ impl Driver<'_> {
                 "The majority of a shard's peers has been removed, or unreachable for {MAJORITY_TIMEOUT:?}"
             )));
         }
-        if !self.ensure_seals().await? {
-            return Ok(None);
-        }
+        let is_sealed = self.ensure_seals().await?;
         let replicas: Vec<_> = restore.iter_replicas().collect();
-        let report = collect_report(restores, restore.collection_id, &replicas).await;
+        let (report, full_nodes) = tokio::join!(
+            collect_report(restores, restore.collection_id, &replicas),
+            find_full_nodes(restores, replicas.iter())
+        );
+        // A full node counts for none of its shards. Otherwise all nodes could end up full.
+        let has_space = |replica: &Replica| !full_nodes.contains_key(&replica.node_id);
+        if let Some(error) = full_nodes.values().next()
+            && !has_majorities(&has_space)
+        {
+            return Err(error.clone());
+        }
         let is_installed =
             |replica: &Replica| matches!(report.installs.get(&replica.replica_id), Some((_, true)));
         let is_awaited = |replica| {
             !is_installed(replica)
+                && has_space(replica)
                 && !is_node_down_for(
                     &restores.transport,
                     &restores.cluster,
@@ -148,7 +158,8 @@ impl Driver<'_> {
                     MINORITY_TIMEOUT,
                 )
         };
-        if !has_majorities(&is_installed)
+        if !is_sealed
+            || !has_majorities(&is_installed)
             || replicas.iter().any(is_awaited)
             || !self.ensure_seals().await?
         {

@@ -18,7 +18,10 @@ use liveshard_write::fence_collection;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::restore_coordinator::{RestoreCoordinator, ServedRestores};
+use crate::{
+    restore_coordinator::{RestoreCoordinator, ServedRestores},
+    restore_space::find_full_nodes,
+};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A restore does not wait for a minority that has been down for this long. Those replicas copy
@@ -118,7 +121,7 @@ fn find_founders(map: &ShardMap, id: RestoreId) -> Option<(CollectionId, Vec<Rep
     Some((collection.id, founders.copied().collect()))
 }
 
-/// Whether all live founders of the decided restore `id` have caught up, and its indexes are in effect.
+/// Whether all live founders of the decided restore `id` have caught up or lack space, and its indexes are in effect.
 async fn is_restore_served(restores: &RestoreCoordinator, id: RestoreId) -> bool {
     let ServedRestores { start_time, ids } = &restores.served_restores;
     if ids.lock().contains(&id) {
@@ -138,8 +141,9 @@ async fn is_restore_served(restores: &RestoreCoordinator, id: RestoreId) -> bool
         )
     });
     let report = collect_report(restores, collection_id, &replicas).await;
-    let is_served = (replicas.iter())
-        .all(|replica| report.serving_ids.contains(&replica.replica_id))
+    replicas.retain(|replica| !report.serving_ids.contains(&replica.replica_id));
+    let full_nodes = find_full_nodes(restores, replicas.iter()).await;
+    let is_served = (replicas.iter()).all(|replica| full_nodes.contains_key(&replica.node_id))
         && try_fence_indexes(restores, id, collection_id).await;
     if is_served {
         let (map, mut ids) = (restores.cluster.load_map(), ids.lock());

@@ -8,7 +8,7 @@ use crate::{
     capture::link_checkpoint, coordinator::SnapshotCoordinator, failover::verify_replica_file,
     history::prove_history, maintenance::start_maintenance,
     restore_coordinator::RestoreCoordinator, restore_progress::report_replicas,
-    server::SnapshotServer, validation::validate_shard,
+    restore_space::report_space_errors, server::SnapshotServer, validation::validate_shard,
 };
 
 pub fn start_snapshot_tasks(
@@ -20,6 +20,7 @@ pub fn start_snapshot_tasks(
     register_handler(&snapshots.transport, server, verify_replica_file);
     register_handler(&snapshots.transport, server, prove_history);
     register_handler(&snapshots.transport, restores, report_replicas);
+    register_handler(&snapshots.transport, restores, report_space_errors);
     register_handler(&snapshots.transport, server, validate_shard);
     start_maintenance(server, snapshots, restores);
 }

@@ -40,6 +40,8 @@ pub struct StorageContext {
     pub(crate) compaction_permits: Semaphore,
     pub(crate) import_reserved_bytes: AtomicU64,
     posted_vector_count: AtomicU64,
+    /// The sum over all `TableSpace`s.
+    pub(crate) unsaved_table_bytes: Arc<AtomicU64>,
     codebook_store: CodebookStore,
     field_paths: Mutex<BTreeSet<Arc<JsonPath>>>,
     space_level: Mutex<SpaceLevel>,
@@ -76,6 +78,7 @@ impl StorageContext {
             import_reserved_bytes: AtomicU64::new(0),
             posted_vector_count: AtomicU64::new(0),
             field_paths: Mutex::default(),
+            unsaved_table_bytes: Arc::default(),
             space_level: Mutex::default(),
             space_claim: SpaceClaim::default(),
             runtime,
@@ -116,6 +119,11 @@ impl StorageContext {
     /// The size of all memtables, which flushes will add to the disk.
     pub fn get_unflushed_bytes(&self) -> u64 {
         self.memtable_budget.get_used_bytes()
+    }
+
+    /// The estimated size of all that the next flushes and checkpoints will add to the disk.
+    pub fn estimate_unsaved_bytes(&self) -> u64 {
+        self.get_unflushed_bytes() + self.unsaved_table_bytes.load(Relaxed)
     }
 
     /// Whether writes must wait for flushes. False if those lack disk space, and may not end.

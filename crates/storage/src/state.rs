@@ -210,12 +210,16 @@ impl State {
     }
 
     pub fn update_memory_usage(&mut self) {
-        (self.point_memory).set_byte_count(self.view.estimate_resident_bytes());
+        let resident_bytes = self.view.estimate_resident_bytes();
+        self.point_memory.set_byte_count(resident_bytes);
+        let row_count = self.view.get_live_rows().len() as u64;
+        (self.checkpoints.table_space).update_reservation(row_count, resident_bytes);
         self.memtable_usage
             .set_used_bytes(self.view.get_buffered_bytes());
     }
 
     fn append_payload(&mut self, update: FieldUpdate) {
+        self.checkpoints.table_space.record_row_write();
         self.append_record(PAYLOAD_LOG_NUMBER, update.row, update.payload.as_bytes());
         self.index_payload(update);
     }

@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub restored_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     /// The supervised replicas whose latest attempt to open has ended with an error.
     pub open_errors: Mutex<BTreeMap<ReplicaId, Error>>,
+    /// The voters and the founders of restores whose files do not fit on the disk.
+    pub space_errors: Mutex<BTreeMap<ReplicaId, Error>>,
     /// The running drops for which this node has verified the files of its replica.
     pub verified_drop_ids: Mutex<BTreeSet<TransferId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.

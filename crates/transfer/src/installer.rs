@@ -267,7 +267,9 @@ impl Installer {
     }
 
     pub fn release_space_claim(&mut self) {
-        self.space_claim = None;
+        if self.space_claim.take().is_some() {
+            (self.context.space_errors.lock()).remove(&self.target.replica_id);
+        }
     }
 
     /// Reports that the replica is open. A transfer keeps its failure count until it is decided.
@@ -287,6 +289,7 @@ impl Installer {
         let transfer_id = self.find_transfer_id();
         if matches!(error, Error::DiskFull(_)) && transfer_id.is_none() {
             self.space_claim = Some(self.context.storage.claim_space());
+            (self.context.space_errors.lock()).insert(self.target.replica_id, error.clone());
         }
         // The files of an install that cannot finish must not keep the disk full.
         if let Error::DiskFull(_) = error

@@ -10,7 +10,7 @@ use arc_swap::{ArcSwap, Guard};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use liveshard_cluster::Cluster;
 use liveshard_model::{
-    ContentHash, GlobalShardId, NodeId, RecoveryOutcome, ReplicaId, Result, TransferId,
+    ContentHash, Error, GlobalShardId, NodeId, RecoveryOutcome, ReplicaId, Result, TransferId,
     TransferProgress,
 };
 use liveshard_replica::ShardTable;
@@ -66,6 +66,7 @@ impl Reconciler {
             table: ArcSwap::default(),
             restored_replica_ids: Mutex::default(),
             open_errors: Mutex::default(),
+            space_errors: Mutex::default(),
             verified_drop_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
@@ -120,6 +121,11 @@ impl Reconciler {
     /// Whether the latest attempt to open `replica_id` has ended with an error.
     pub fn has_failed_to_open(&self, replica_id: ReplicaId) -> bool {
         self.0.open_errors.lock().contains_key(&replica_id)
+    }
+
+    /// Returns the local voters and founders of restores whose files do not fit on the disk.
+    pub fn get_space_errors(&self) -> BTreeMap<ReplicaId, Error> {
+        self.0.space_errors.lock().clone()
     }
 
     /// Returns the progress of the transfers whose target is this node.

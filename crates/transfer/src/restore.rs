@@ -49,7 +49,17 @@ impl RestoreInstaller {
                     .lock()
                     .remove(&self.replica_id);
             }
-            Err(error) => self.abort_restore(error).await,
+            // The driver decides whether a majority has the space.
+            Err(error @ Error::DiskFull(_))
+                if self.context.runtime.get_cluster_version() >= ClusterVersion::V4 =>
+            {
+                let (errors, error) = (&self.context.space_errors, self.describe_failure(error));
+                tracing::warn!(%error, "leaving the restore to the other replicas");
+                errors.lock().insert(self.replica_id, error);
+                self.wait_for_decision().await;
+                errors.lock().remove(&self.replica_id);
+            }
+            Err(error) => self.abort_restore(self.describe_failure(error)).await,
         }
     }
 
@@ -225,18 +235,21 @@ impl RestoreInstaller {
         }
     }
 
-    async fn abort_restore(&self, cause: Error) {
-        let cluster = &self.context.cluster;
+    fn describe_failure(&self, cause: Error) -> Error {
         let message = format!(
             "Peer {} cannot restore shard {}: {cause}",
-            cluster.get_node_id(),
+            self.context.cluster.get_node_id(),
             self.shard_id
         );
-        let error = match cause {
+        match cause {
             Error::DiskFull(_) => Error::DiskFull(message),
             Error::OutOfRange(_) => Error::OutOfRange(message),
             _ => Error::Internal(message),
-        };
+        }
+    }
+
+    async fn abort_restore(&self, error: Error) {
+        let cluster = &self.context.cluster;
         let command = SnapshotCommand::AbortRestore {
             id: self.restore.id,
             error,

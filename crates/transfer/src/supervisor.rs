@@ -84,6 +84,7 @@ impl Supervisor {
             recorder.record_current_state().await;
         }
         (self.context.open_errors.lock()).remove(&member.replica_id);
+        self.installer.release_space_claim();
     }
 
     async fn maintain_replica(&mut self) -> Infallible {

@@ -433,8 +433,8 @@ fn replica_does_not_move_to_a_node_without_memory_for_its_points() {
             from_node_id: source.get_node_id(),
             to_node_id: target.get_node_id(),
         };
-        let request =
-            source.run_request(async |node| node.change_shard(NAME, ShardId(0), operation).await);
+        let request = source
+            .run_request(async move |node| node.change_shard(NAME, ShardId(0), operation).await);
         request.await.unwrap();
         sleep(Duration::from_secs(60)).await;
         let shard = cluster.get_collection(NAME).shards[0].clone();

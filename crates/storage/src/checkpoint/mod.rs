@@ -10,6 +10,7 @@ mod manifest;
 mod omitted_tables;
 mod queue;
 mod row_table;
+mod table_space;
 mod validation;
 mod writer;
 

@@ -70,6 +70,32 @@ pub(super) async fn collect_omitted_tables(
     tables
 }
 
+/// Returns the fields whose omission frees over twice the space of their valid rows after `changes`.
+/// Without space for a rewrite beside the old files, only that frees their obsolete rows.
+pub(super) async fn list_obsolete_fields(
+    previous: &Checkpoint,
+    changes: &RowChanges,
+) -> Vec<JsonPath> {
+    let mut paths = Vec::new();
+    for (key, files) in &previous.row_tables {
+        let TableKey::Field(path) = key else {
+            continue;
+        };
+        let (mut freed_bytes, mut valid_bytes) = (0, 0);
+        for row_file in files {
+            if !is_shared(&row_file.file).await.unwrap_or(true) {
+                let size_bytes = row_file.file.get_descriptor().size_bytes;
+                let row_count = row_file.valid_rows.len() + row_file.obsolete_rows.len();
+                freed_bytes += size_bytes;
+                valid_bytes += size_bytes * row_file.valid_rows.difference_len(&changes.point_rows)
+                    / row_count.max(1);
+            }
+        }
+        paths.extend((freed_bytes > 2 * valid_bytes).then(|| path.clone()));
+    }
+    paths
+}
+
 async fn is_shared(file: &StoredFile) -> io::Result<bool> {
     let (disk, path) = (file.get_runtime().get_disk(), file.get_path());
     Ok(disk.open_file(&path).await?.get_link_count().await? > 1)

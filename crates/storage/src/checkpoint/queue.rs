@@ -7,6 +7,7 @@ use liveshard_model::{JsonPath, SpaceLevel};
 use roaring::RoaringBitmap;
 use tokio::{sync::oneshot, time::Instant};
 
+use super::table_space::TableSpace;
 use crate::{Checkpoint, SpaceClaim, StorageContext, View, records::LayoutSnapshot, state::State};
 
 /// Without a cut of a vector log, a checkpoint is due after this many checkpoint intervals.
@@ -55,6 +56,8 @@ pub(crate) struct CheckpointRequest {
     pub layouts: Vec<LayoutSnapshot>,
     /// The differences between `view` and the preceding checkpoint.
     pub changes: RowChanges,
+    /// The result of `TableSpace::get_written_row_count` at the time of `view`.
+    pub written_row_count: u64,
     pub waiters: Vec<oneshot::Sender<Arc<Checkpoint>>>,
 }
 
@@ -69,6 +72,7 @@ impl CheckpointRequest {
             view: Arc::new(view),
             layouts: self.layouts.clone(),
             changes: self.changes.clone(),
+            written_row_count: self.written_row_count,
             waiters: Vec::new(),
         }
     }
@@ -88,6 +92,7 @@ pub(crate) struct CheckpointQueue {
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,
     pub is_running: bool,
+    pub table_space: TableSpace,
     index_deferral: Option<IndexDeferral>,
     pub is_interval_reached: bool,
     unsaved_bytes: u64,
@@ -106,6 +111,7 @@ impl CheckpointQueue {
             converted_fields: BTreeSet::new(),
             request: None,
             is_running: false,
+            table_space: TableSpace::new(context.unsaved_table_bytes.clone()),
             index_deferral: None,
             unsaved_bytes: 0,
             is_interval_reached: false,
@@ -244,6 +250,7 @@ impl State {
                 .map(|layout| layout.snapshot.clone())
                 .collect(),
             changes,
+            written_row_count: queue.table_space.get_written_row_count(),
             waiters,
         });
         receiver

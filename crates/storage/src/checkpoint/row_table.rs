@@ -95,6 +95,16 @@ pub(super) fn invalidate_rows(files: &mut Vec<RowFile>, changed_rows: &RoaringBi
 
 pub(super) type RowTables = BTreeMap<TableKey, Vec<RowFile>>;
 
+/// Which intact files a checkpoint writes again, to merge them or to free their obsolete rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Rewrites {
+    /// Only the changed rows are written, so a checkpoint of deletions needs only its manifest.
+    None,
+    Normal,
+    /// For a disk with little space.
+    Eager,
+}
+
 pub(super) struct TablePlan {
     pub key: TableKey,
     pub retained_files: Vec<RowFile>,
@@ -113,7 +123,7 @@ pub(super) fn plan_tables(
     changes: &RowChanges,
     previous: &Checkpoint,
     max_file_rows: u64,
-    is_space_low: bool,
+    rewrites: Rewrites,
 ) -> Vec<TablePlan> {
     let field_keys = view
         .field_indexes
@@ -146,28 +156,18 @@ pub(super) fn plan_tables(
                 Vec::new(),
                 &view.get_live_rows().iter().collect(),
                 max_file_rows,
-                is_space_low,
+                rewrites,
             ),
             TableKey::Field(_) if previous.omitted_tables.lock().contains_key(&key) => {
                 let mut rows: RoaringBitmap = view.get_live_rows().iter().collect();
                 files.iter().for_each(|file| rows -= &file.valid_rows);
                 rows |= &changes.point_rows;
-                key.plan_table(view, files, &rows, max_file_rows, is_space_low)
+                key.plan_table(view, files, &rows, max_file_rows, rewrites)
             }
-            _ if key.is_vector_index() => key.plan_table(
-                view,
-                files,
-                &changes.vector_rows,
-                max_file_rows,
-                is_space_low,
-            ),
-            _ => key.plan_table(
-                view,
-                files,
-                &changes.point_rows,
-                max_file_rows,
-                is_space_low,
-            ),
+            _ if key.is_vector_index() => {
+                key.plan_table(view, files, &changes.vector_rows, max_file_rows, rewrites)
+            }
+            _ => key.plan_table(view, files, &changes.point_rows, max_file_rows, rewrites),
         }
     })
     .collect()
@@ -207,7 +207,7 @@ impl TableKey {
         mut files: Vec<RowFile>,
         changed_rows: &RoaringBitmap,
         max_file_rows: u64,
-        is_space_low: bool,
+        rewrites: Rewrites,
     ) -> TablePlan {
         invalidate_rows(&mut files, changed_rows);
         files.sort_by_cached_key(RowFile::estimate_valid_weight);
@@ -221,7 +221,9 @@ impl TableKey {
             rows |= file.valid_rows;
         }
         for file in files
-            .extract_if(.., |file| file.is_collectible(is_space_low))
+            .extract_if(.., |file| {
+                rewrites != Rewrites::None && file.is_collectible(rewrites == Rewrites::Eager)
+            })
             .take(MAX_COLLECTED_FILES)
         {
             rows |= file.valid_rows;
@@ -241,7 +243,11 @@ impl TableKey {
             .map(RowFile::estimate_valid_weight)
             .collect_vec();
         let new_weight = rows.iter().map(get_weight).sum();
-        for file in files.drain(..count_merged_files(&weights, new_weight, max_file_rows)) {
+        let merged_count = match rewrites {
+            Rewrites::None => 0,
+            _ => count_merged_files(&weights, new_weight, max_file_rows),
+        };
+        for file in files.drain(..merged_count) {
             rows |= file.valid_rows;
         }
         let new_files = (rows.iter())

@@ -13,9 +13,9 @@ use roaring::RoaringBitmap;
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
     manifest::{ColumnEntry, ExtentContent, LogEntry},
-    omitted_tables::collect_omitted_tables,
+    omitted_tables::{collect_omitted_tables, list_obsolete_fields},
     queue::{CheckpointRequest, RowChanges},
-    row_table::{PlannedFile, RowFile, RowTables, TableKey, plan_tables},
+    row_table::{PlannedFile, Rewrites, RowFile, RowTables, TableKey, plan_tables},
 };
 use crate::{
     View,
@@ -48,7 +48,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     let Some(mut request) = request.await else {
         return;
     };
-    let waiters = mem::take(&mut request.waiters);
+    let (waiters, written_row_count) = (mem::take(&mut request.waiters), request.written_row_count);
 
     let mut flush_events = replica.flush_events.subscribe();
     for log_number in 0..request.layouts.len() {
@@ -75,9 +75,16 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     let mut omitted_fields = previous.list_unsaved_fields(&request.changes);
     let mut omitted_tables = RowTables::new();
     let (mut backoff, mut was_disk_full) = (Backoff::for_background(), false);
+    let mut skips_rewrites = false;
     let checkpoint = loop {
         let had_space = measure_space().await.0 >= reserve_bytes / 4;
-        let error = match write_checkpoint(replica, &request, &mut deferred_changes).await {
+        let rewrites = match replica.context.get_space_level() >= SpaceLevel::Low {
+            _ if skips_rewrites => Rewrites::None,
+            true => Rewrites::Eager,
+            false => Rewrites::Normal,
+        };
+        let error = match write_checkpoint(replica, &request, rewrites, &mut deferred_changes).await
+        {
             Ok(checkpoint) => {
                 break Arc::new(Checkpoint {
                     omitted_tables: omitted_tables.into(),
@@ -90,8 +97,15 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         if let Error::DiskFull(_) = error {
             // An index that is omitted loses its unshared files, so new indexes go first.
             // Saved ones are not the cause if the disk was full before the attempt.
-            if mem::replace(&mut was_disk_full, true) && had_space {
-                omitted_fields.extend(indexed_fields.iter().cloned());
+            if mem::replace(&mut was_disk_full, true) {
+                if had_space {
+                    omitted_fields.extend(indexed_fields.iter().cloned());
+                } else {
+                    omitted_fields.extend(list_obsolete_fields(&previous, &request.changes).await);
+                    // The log of the deletions must not wait for the space of a rewrite.
+                    skips_rewrites = !request.changes.point_rows.is_empty()
+                        || replica.state.lock().checkpoints.has_new_writes;
+                }
             }
             let paths = &omitted_fields & &indexed_fields;
             omitted_tables = collect_omitted_tables(&previous, &request.changes, paths).await;
@@ -122,6 +136,10 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
             let changes = deferred_changes.unwrap_or_default();
             state.update_index_deferral(changes, free_bytes, has_shared_files);
             state.checkpoints.is_running = false;
+            state
+                .checkpoints
+                .table_space
+                .release_rows(written_row_count);
             state.checkpoints.has_collectible_rows = has_garbage;
         })
         .await;
@@ -133,9 +151,10 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
 async fn write_checkpoint(
     replica: &Replica,
     request: &Arc<CheckpointRequest>,
+    rewrites: Rewrites,
     deferred_changes: &mut Option<RowChanges>,
 ) -> Result<Checkpoint> {
-    let row_tables = write_row_tables(replica, request.clone(), deferred_changes).await?;
+    let row_tables = write_row_tables(replica, request.clone(), rewrites, deferred_changes).await?;
     let request = request.clone();
     let checkpoint = replica
         .run_in_background(move || assemble_checkpoint(&request, row_tables))
@@ -158,10 +177,10 @@ async fn write_checkpoint(
 async fn write_row_tables(
     replica: &Replica,
     request: Arc<CheckpointRequest>,
+    rewrites: Rewrites,
     deferred_changes: &mut Option<RowChanges>,
 ) -> Result<RowTables> {
     let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
-    let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
     let max_file_rows = replica.get_options().max_row_file_rows;
     let unsaved_fields = previous.list_unsaved_fields(&request.changes);
     let job = move || {
@@ -170,7 +189,7 @@ async fn write_row_tables(
             &request.changes,
             &previous,
             max_file_rows,
-            is_space_low,
+            rewrites,
         )
     };
     let mut row_tables = RowTables::new();

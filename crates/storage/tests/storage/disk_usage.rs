@@ -249,9 +249,7 @@ fn snapshot_deletion_frees_an_omitted_index_on_a_full_disk() {
     }
 }
 
-/// A known issue; see `journal/bugs/disk-space/obsolete-index-rows-blocked-checkpoints.md`.
 #[test]
-#[should_panic(expected = "the checkpoint does not fit")]
 fn checkpoint_frees_the_obsolete_rows_of_an_index_whose_rewrite_does_not_fit() {
     run_simulation(9, async |simulation| {
         let mut replica = create_replica(&simulation).await;
@@ -283,6 +281,27 @@ fn omitted_index_reuses_the_files_of_a_snapshot_after_a_restart() {
         create_prefix_index(&replica);
         replica.take_final_checkpoint().await;
         assert!(!replica.context.has_space_claim(), "the index does not fit");
+    });
+}
+
+#[test]
+fn space_of_the_next_checkpoint_is_reserved_until_it_is_written() {
+    run_simulation(9, async |simulation| {
+        let mut replica = create_replica(&simulation).await;
+        create_prefix_index(&replica);
+        (replica.apply_write(Workload::new(9).generate_padded_upsert(0..100, 0))).await;
+        replica.take_final_checkpoint().await;
+        let disk = replica.node.get_disk().clone();
+        let initial_bytes = disk.get_used_bytes();
+        write_texts(&mut replica, 0..100).await;
+        let reserved_bytes = replica.context.estimate_unsaved_bytes();
+        replica.take_final_checkpoint().await;
+        let written_bytes = disk.get_used_bytes() - initial_bytes;
+        assert!(
+            (written_bytes * 3 / 4..written_bytes * 4).contains(&reserved_bytes),
+            "{reserved_bytes} bytes were reserved for {written_bytes}"
+        );
+        assert_eq!(replica.context.estimate_unsaved_bytes(), 0);
     });
 }
 

@@ -41,20 +41,41 @@ fn import_whose_shards_fit_only_separately_is_refused() {
     }
 }
 
-/// A known issue; see `journal/bugs/disk-space/nearly-full-disks.md`.
 #[test]
-#[should_panic(expected = "one full disk has aborted the restore: DiskFull")]
 fn restore_completes_beside_one_full_disk_of_three() {
     run_simulation(2, async |simulation| {
         let fixture = Fixture::start(&simulation, 3, 10_000).await;
-        let host = fixture.cluster.get_host(0);
-        let backup = create_backup(host.clone()).await.unwrap();
-        sleep(Duration::from_secs(60)).await;
-        let disk = fixture.cluster.get_host(2).machine.get_disk().clone();
+        let result = restore_beside_full_disks(&fixture, &[2]).await;
+        result.expect("one full disk has aborted the restore");
+        let expected_points = fixture.read_points(SOURCE).await;
+        assert_eq!(fixture.read_points(TARGET).await, expected_points);
+        (fixture.cluster.get_host(2).machine.get_disk()).set_capacity(None);
+        fixture.check_target(&expected_points).await;
+    });
+}
+
+#[test]
+fn restore_is_refused_by_two_full_disks_of_three() {
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 10_000).await;
+        let result = restore_beside_full_disks(&fixture, &[1, 2]).await;
+        assert!(matches!(result, Err(Error::DiskFull(_))), "{result:?}");
+    });
+}
+
+/// Leaves each of `host_indexes` the space for 3/4 of the backup.
+async fn restore_beside_full_disks(
+    fixture: &Fixture,
+    host_indexes: &[usize],
+) -> Result<Option<RestoreId>> {
+    let host = fixture.cluster.get_host(0);
+    let backup = create_backup(host.clone()).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    for &index in host_indexes {
+        let disk = fixture.cluster.get_host(index).machine.get_disk().clone();
         disk.set_capacity(Some(
             (disk.get_used_bytes() + backup.size_bytes * 3 / 4) * 8 / 7,
         ));
-        let result = restore_target(host, RestoreInput::Backup { name: backup.name }).await;
-        result.expect("one full disk has aborted the restore");
-    });
+    }
+    restore_target(host, RestoreInput::Backup { name: backup.name }).await
 }
