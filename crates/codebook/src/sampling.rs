@@ -16,7 +16,9 @@ use crate::manager::CodebookManager;
 
 const MIN_BATCH_BYTES: usize = 512 << 10;
 const MAX_BATCH_BYTES: usize = 8 << 20;
-/// A batch is held as records, as vectors and as their concatenation.
+/// A bulk read also holds the unsampled records between its rows, up to 32 KiB for each.
+const READ_ROW_COUNT: usize = 64;
+/// A batch is held while it is read, sent and received.
 const BATCH_COPY_COUNT: usize = 3;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 
@@ -54,13 +56,13 @@ impl ReadOperation for SampleVectors {
             .take(self.range.end)
             .skip(self.range.start)
             .collect();
-        let vectors = column.read_vectors_in_bulk(&rows).await?;
-        Ok(vectors
-            .iter()
-            .map(|vector| &**vector)
-            .collect::<Vec<_>>()
-            .concat()
-            .into())
+        let mut components = Vec::with_capacity(rows.len() * column.get_params().dimension);
+        for rows in rows.chunks(READ_ROW_COUNT) {
+            for vector in column.read_vectors_in_bulk(rows).await? {
+                components.extend_from_slice(&vector);
+            }
+        }
+        Ok(components.into())
     }
 }
 

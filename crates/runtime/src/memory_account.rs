@@ -76,8 +76,8 @@ impl MemoryShare {
         match self {
             Self::WriteSteps => 9,
             Self::FileBuffers | Self::RestoreDownloads | Self::AnonymousConnections => 8,
-            Self::LogEntries | Self::Indexing => 16,
-            Self::Requests | Self::Memtables => self.get_part_count(),
+            Self::Indexing => 16,
+            Self::LogEntries | Self::Requests | Self::Memtables => self.get_part_count(),
         }
     }
 }
