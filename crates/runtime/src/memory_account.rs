@@ -1,7 +1,7 @@
 //! Divides the memory of a node. See `journal/decisions/memory-account.md`.
 //!
-//! Points, and the work that borrows from them, take their memory from the shares of requests and
-//! memtables. So all limits add up to the total at any time.
+//! Points take their memory from the shares of requests and memtables, and other work borrows from
+//! the rest of the former. So all limits add up to the total at any time.
 
 use std::{
     sync::{
@@ -21,8 +21,8 @@ const PART_COUNT: u64 = 64;
 const MAX_POINT_PART_COUNT: u64 = 36;
 /// Above this, indexes omit new terms. The margin keeps the updates of a full node indexed.
 const MAX_INDEXED_PART_COUNT: u64 = 38;
-/// Of the points and the borrowed memory together. A full node can still train, and take a replica.
-const MAX_CHARGED_PART_COUNT: u64 = 42;
+/// A further replica may take the points this far, so that a full node can still restore redundancy.
+const MAX_REPLICA_PART_COUNT: u64 = 42;
 /// Less available memory than this, or than `MAX_SHORTAGE_BYTES`, is a shortage.
 const SHORTAGE_PART_COUNT: u64 = 10;
 const MAX_SHORTAGE_BYTES: u64 = 512 << 20;
@@ -44,7 +44,7 @@ pub enum MemoryShare {
     AnonymousConnections,
     /// Shrinks as the points and the borrowed memory grow.
     Requests,
-    /// Shrinks as the points and the borrowed memory grow.
+    /// Shrinks as the points grow. It lends nothing, because a borrower may wait for its capacity.
     Memtables,
 }
 
@@ -91,7 +91,7 @@ const _: () = {
         part_count += MemoryShare::FIXED_SHARES[index].get_part_count();
         index += 1;
     }
-    assert!(part_count == PART_COUNT && MAX_CHARGED_PART_COUNT < FLEXIBLE_PART_COUNT);
+    assert!(part_count == PART_COUNT && MAX_REPLICA_PART_COUNT < FLEXIBLE_PART_COUNT);
 };
 
 pub struct MemoryAccount {
@@ -112,7 +112,7 @@ enum ChargeKind {
     Borrowed,
 }
 
-/// Memory that counts against the limit of the points. Dropping it releases the charge.
+/// Resident or borrowed memory. Dropping it releases the charge.
 pub struct MemoryCharge {
     account: Arc<MemoryAccount>,
     kind: ChargeKind,
@@ -172,27 +172,25 @@ impl MemoryAccount {
 
     /// Returns the size that `share` has now, without borrowing.
     pub fn get_share_bytes(&self, share: MemoryShare) -> u64 {
-        self.compute_share_bytes(share, self.get_point_bytes() + self.get_borrowed_bytes())
+        match share {
+            MemoryShare::Requests => {
+                (self.get_max_share_bytes(share)).saturating_sub(self.get_borrowed_bytes())
+            }
+            MemoryShare::Memtables => self.get_max_share_bytes(share),
+            _ => self.convert_to_bytes(share.get_part_count()),
+        }
     }
 
     /// Returns the size that `share` can have at most, beside the present points.
     pub fn get_max_share_bytes(&self, share: MemoryShare) -> u64 {
-        match share {
-            MemoryShare::Requests | MemoryShare::Memtables => {
-                self.compute_share_bytes(share, self.get_point_bytes())
-            }
-            _ => self.convert_to_bytes(share.get_max_part_count()),
-        }
-    }
-
-    fn compute_share_bytes(&self, share: MemoryShare, charged_bytes: u64) -> u64 {
-        let share_bytes = self.convert_to_bytes(share.get_part_count());
+        let share_bytes = self.convert_to_bytes(share.get_max_part_count());
         match share {
             // Beyond their limit, points must not take the memory that their deletion needs.
             MemoryShare::Requests | MemoryShare::Memtables => {
-                let charged_bytes =
-                    charged_bytes.min(self.convert_to_bytes(MAX_CHARGED_PART_COUNT));
-                share_bytes - charged_bytes * share.get_part_count() / FLEXIBLE_PART_COUNT
+                let point_bytes = self
+                    .get_point_bytes()
+                    .min(self.convert_to_bytes(MAX_REPLICA_PART_COUNT));
+                share_bytes - point_bytes * share.get_part_count() / FLEXIBLE_PART_COUNT
             }
             _ => share_bytes,
         }
@@ -228,7 +226,7 @@ impl MemoryAccount {
 
     /// Charges the points of a replica that is yet to be loaded. The error is the number of bytes that would fit.
     pub fn reserve_replica_bytes(self: &Arc<Self>, byte_count: u64) -> Result<MemoryCharge, u64> {
-        let limit_bytes = self.convert_to_bytes(MAX_CHARGED_PART_COUNT);
+        let limit_bytes = self.convert_to_bytes(MAX_REPLICA_PART_COUNT);
         let free_bytes = limit_bytes.saturating_sub(self.get_point_bytes());
         let create_charge = || self.create_charge(ChargeKind::Points, byte_count);
         (byte_count <= free_bytes)
@@ -243,9 +241,8 @@ impl MemoryAccount {
 
     /// Borrows as much of `max_bytes` as is free, but at least `min_bytes`. Never waits.
     pub fn borrow_bytes(self: &Arc<Self>, min_bytes: u64, max_bytes: u64) -> MemoryCharge {
-        let limit_bytes =
-            (self.convert_to_bytes(MAX_CHARGED_PART_COUNT)).saturating_sub(self.get_point_bytes());
-        // Requests and memtables may hold memory from before their shares have shrunk.
+        let limit_bytes = self.get_max_share_bytes(MemoryShare::Requests) / 4 * 3;
+        // Requests may already hold this memory.
         let max_bytes = match max_bytes > min_bytes && limit_bytes > self.get_borrowed_bytes() {
             true => max_bytes.min(self.measure_spare_bytes()),
             false => min_bytes,
