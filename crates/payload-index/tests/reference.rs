@@ -409,6 +409,10 @@ proptest! {
         payloads in vec(generate_irregular_payload(), 20),
     ) {
         for (path, field_type) in schema {
+            // Its frequencies and its length span all elements, and neither feature accepts a text index.
+            if matches!(&field_type, FieldType::Text(params) if params.is_scored()) {
+                continue;
+            }
             let order = FieldOrder { is_float: field_type == FieldType::Float, is_descending: false };
             for payload in &payloads {
                 let expected = order.iterate_value_ranks(extract_values(&path, field_type.clone(), payload));
