@@ -47,7 +47,7 @@ the weighted query in a second call. Cached counts would save that call, but wou
 
 Hashes, stems and stop words must equal Qdrant's, or migrated vectors would not match new queries. The NLTK lists of the
 `stop-words` crate were compared with Qdrant 1.21.0's for 11 languages. Ten are equal. English has 19 more
-contractions, which the default tokenizer splits anyway. No Qdrant server was available to compare vectors.
+contractions, which the default tokenizer splits anyway. [Text indexes](text-indexes.md) has a later comparison with a Qdrant server.
 
 ## Search cost
 
