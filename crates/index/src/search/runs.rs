@@ -23,6 +23,9 @@ use crate::segment::Sections;
 /// Runs are queued when at least this many were found.
 const MIN_BATCH_LEN: usize = 256;
 
+/// The intermediate arrays of a filter for this many runs fit in the CPU cache.
+const MAX_FILTERED_RUN_COUNT: usize = 512;
+
 /// How many segments ahead the lookup structures are prefetched.
 const SEGMENT_PREFETCH_DISTANCE: usize = 4;
 /// How many cache lines of entry rows are prefetched ahead.
@@ -184,7 +187,9 @@ impl RunReader {
                 self.queue_by_columns(scanner, shard, runs, rows, None)
             }
             AllowedRows::Filtered(rows) => {
-                self.queue_by_columns(scanner, shard, runs, rows.live_rows, Some(rows.filter))
+                for runs in runs.chunks(MAX_FILTERED_RUN_COUNT) {
+                    self.queue_by_columns(scanner, shard, runs, rows.live_rows, Some(rows.filter));
+                }
             }
             AllowedRows::Live(rows) | AllowedRows::Shared(rows) => {
                 self.queue_by_rows(scanner, shard, runs, |row| rows.contains(row))
