@@ -1,6 +1,6 @@
 //! The partitioned postings that hold most rows of a large group.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use liveshard_index::PartitionedPostings;
 use liveshard_rows::RowSet;
@@ -55,5 +55,36 @@ impl Base {
 impl Drop for Base {
     fn drop(&mut self) {
         self.reclaimer.enqueue_drop(self.postings.take());
+    }
+}
+
+/// Counts the rows of a base that merges have copied, and whose originals older views keep in memory.
+/// Each clone of a group shares the current generation.
+#[derive(Clone, Default)]
+pub(crate) struct CopiedRows {
+    generation: Arc<()>,
+    /// Earlier generations, oldest first, each with the number of rows that were copied to end it.
+    earlier_generations: Arc<[(Weak<()>, u64)]>,
+}
+
+impl CopiedRows {
+    pub fn add_rows(&mut self, row_count: u64) {
+        let generation = Arc::downgrade(&std::mem::take(&mut self.generation));
+        let earlier_generations = self.iterate_retained_generations().cloned();
+        self.earlier_generations = earlier_generations
+            .chain([(generation, row_count)])
+            .collect();
+    }
+
+    pub fn count_retained_rows(&self) -> u64 {
+        (self
+            .iterate_retained_generations()
+            .map(|(_, row_count)| row_count))
+        .sum()
+    }
+
+    fn iterate_retained_generations(&self) -> impl Iterator<Item = &(Weak<()>, u64)> {
+        (self.earlier_generations.iter())
+            .skip_while(|(generation, _)| generation.strong_count() == 0)
     }
 }

@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
-use crate::{StoredCodebook, VectorColumn, posting_base::Base};
+use crate::{
+    StoredCodebook, VectorColumn,
+    posting_base::{Base, CopiedRows},
+};
 
 /// The bounds of `PostingGroup::size_ratio`.
 pub(crate) const MIN_SIZE_RATIO: u64 = 4;
@@ -18,6 +21,9 @@ pub(crate) const MAX_SIZE_RATIO: u64 = 256;
 /// `PostingGroup::size_ratio` is this, divided by the vectors that the node receives per second.
 /// Until the ratio reaches its minimum, merges then take a constant 2% of one core.
 const SIZE_RATIO_RATE: f64 = 32_768.0;
+
+/// Merges of a base pause while views retain the originals of one in this many rows.
+const RETAINED_COPY_DIVISOR: u64 = 10;
 
 /// Immutable postings. Their memory is freed off the request path.
 pub(crate) struct Segment {
@@ -68,6 +74,7 @@ pub struct PostingGroup {
     pub(crate) rows: RowSet,
     /// Exists once the segments have exceeded `StorageOptions::max_segment_rows`.
     pub(crate) base: Option<Arc<Base>>,
+    pub(crate) copied_rows: CopiedRows,
     /// In ascending order of row count.
     pub(crate) segments: Arc<Vec<Arc<Segment>>>,
     /// The input of a running merge.
@@ -97,6 +104,7 @@ impl PostingGroup {
             buffer: PostingBuffer::default(),
             is_draining: false,
             base: None,
+            copied_rows: CopiedRows::default(),
             changed_rows: None,
             dictionaries: Dictionaries::default(),
             size_ratio: MAX_SIZE_RATIO,
@@ -163,6 +171,11 @@ impl PostingGroup {
         if let Some(base) = &self.base {
             base.get_postings().mark_row_changed(row);
         }
+    }
+
+    /// Whether older views keep so many replaced postings that the base must not copy more.
+    pub(crate) fn has_retained_copies(&self) -> bool {
+        self.copied_rows.count_retained_rows() * RETAINED_COPY_DIVISOR >= self.rows.len() as u64
     }
 
     /// Starts a merge of the buffer. `vector_count` counts the vectors that the node has received.

@@ -35,11 +35,17 @@ async fn search_filters(collection: &mut Collection) -> Vec<Vec<ScoredRecord>> {
     results
 }
 
-fn has_partitioned_postings(collection: &Collection) -> bool {
+/// The number of parts of the base that have entries, over all its levels.
+fn count_base_parts(collection: &Collection) -> usize {
     let views = collection.load_views();
     let groups = views[0].get_vector_column("").unwrap().get_posting_groups();
+    let count_parts = |postings| match postings {
+        Postings::Partitioned(postings) => postings.iterate_blocks().count(),
+        _ => 0,
+    };
     (groups.iter().flat_map(PostingGroup::iterate_postings))
-        .any(|postings| matches!(postings, Postings::Partitioned(_)))
+        .map(count_parts)
+        .sum()
 }
 
 #[test]
@@ -70,6 +76,28 @@ fn results_do_not_depend_on_merges_or_columns() {
                 "round {round}"
             );
         }
-        assert!(has_partitioned_postings(&replica) && !has_partitioned_postings(&reference));
+        assert!(count_base_parts(&replica) > 0 && count_base_parts(&reference) == 0);
+    });
+}
+
+#[test]
+fn merges_of_the_base_pause_while_an_old_view_retains_their_inputs() {
+    run_simulation(2, async |simulation| {
+        let mut collection = create_replica(&simulation.add_node("a"), 512).await;
+        sleep(Duration::from_secs(60)).await;
+        let range_count = count_base_parts(&collection);
+
+        let old_views = collection.load_views();
+        collection.upsert_points(POINT_COUNT / 2..POINT_COUNT).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(count_base_parts(&collection), 2 * range_count);
+
+        drop(old_views);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(count_base_parts(&collection), range_count);
+        assert_eq!(
+            collect_statistics(&collection.load_views()).segment_count,
+            1
+        );
     });
 }

@@ -75,7 +75,12 @@ async fn run_step(replica: &Arc<Replica>, kind: StepKind) -> bool {
 
 /// Under the permit, the field indexes have all changes of the rows.
 async fn start_step(replica: Arc<Replica>, kind: StepKind) -> Option<StepInput> {
-    let find_step = |state: &State| plan_step(state, state.last_write_time.elapsed(), kind);
+    let find_step = |state: &State| {
+        let plan = plan_step(state, state.last_write_time.elapsed(), kind)?;
+        let group = &state.view.columns[plan.0].groups[plan.1];
+        // The step stays due, so the scheduler polls until a checkpoint or a scan drops its view.
+        (kind != StepKind::Base || !group.has_retained_copies()).then_some(plan)
+    };
     find_step(&replica.state.lock())?;
     let _permit = replica.field_index_permit.acquire().await;
     replica.update_state(|state| {
@@ -118,6 +123,8 @@ struct StepOutput {
     removed_segments: Vec<Arc<Segment>>,
     added_segments: Vec<Arc<Segment>>,
     base: Option<Arc<Base>>,
+    /// The share of the rows of `base` that this step has copied.
+    copied_row_count: u64,
     dictionaries: Dictionaries,
 }
 
@@ -181,10 +188,16 @@ impl StepInput {
             }
             Step::AddLevel(segment_count) => {
                 output.removed_segments = segments[segments.len() - segment_count..].to_vec();
+                output.copied_row_count = (output.removed_segments.iter())
+                    .map(|segment| segment.get_row_count())
+                    .sum();
                 output.base = Some(self.add_level(&output.removed_segments, &encoder));
             }
             Step::MergeLevels(first_level) => {
-                output.base = self.merge_levels(first_level, &encoder)
+                output.base = self.merge_levels(first_level, &encoder);
+                output.copied_row_count = (output.base.as_ref()).map_or(0, |base| {
+                    base.get_row_count() / base.get_postings().get_range_count() as u64
+                });
             }
             Step::EncodeColumns => {
                 for segment in segments {
@@ -270,6 +283,9 @@ impl StepOutput {
         self.mark_rows_changed(&rows);
         (group.changed_rows, group.frozen_buffer) = Default::default();
         group.dictionaries = self.dictionaries;
+        if self.copied_row_count > 0 {
+            group.copied_rows.add_rows(self.copied_row_count);
+        }
         let inputs = &self.removed_segments;
         Arc::make_mut(&mut group.segments)
             .retain(|segment| !inputs.iter().any(|input| Arc::ptr_eq(input, segment)));

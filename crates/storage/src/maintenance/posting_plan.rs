@@ -123,7 +123,9 @@ impl<'a> Planner<'a> {
     fn plan_segment_step(&self) -> Option<Step> {
         let mut max_rows = self.options.max_segment_rows as u64;
         if self.is_level_due() {
-            max_rows /= LEVEL_SIZE_DIVISOR;
+            // The outputs of the buffer must not accumulate while the base waits.
+            let small_rows = LEVEL_SIZE_DIVISOR * self.options.posting_buffer_rows as u64;
+            max_rows = small_rows.max(max_rows / LEVEL_SIZE_DIVISOR);
         }
         let buffer_rows = self.group.buffer.get_row_count() as u64;
         let new_rows = buffer_rows * u64::from(buffer_rows >= self.min_buffer_rows);
