@@ -86,6 +86,8 @@ pub struct PostingGroup {
     /// While columns are being encoded: the rows whose changes they have not seen. It is locked only
     /// together with the state of the replica.
     pub(crate) changed_rows: Option<Arc<Mutex<RoaringBitmap>>>,
+    /// The start of the last step that only encoded columns.
+    pub(crate) column_update_time: Option<Instant>,
     /// Those of the latest columns.
     pub(crate) dictionaries: Dictionaries,
     /// Under writes, each segment is more than this many times as large as all smaller ones together.
@@ -106,6 +108,7 @@ impl PostingGroup {
             base: None,
             copied_rows: CopiedRows::default(),
             changed_rows: None,
+            column_update_time: None,
             dictionaries: Dictionaries::default(),
             size_ratio: MAX_SIZE_RATIO,
             last_freeze: None,

@@ -135,7 +135,7 @@ fn test_entries(
     words: &mut [EntryWord],
 ) {
     // Each element has the position of a word, a bit, and the row of that entry.
-    let mut entries = Vec::with_capacity(BATCH_LEN + 64);
+    let (mut entries, mut matches) = (Vec::with_capacity(BATCH_LEN + 64), Vec::new());
     for (index, &(position, bits)) in undecided_words.iter().enumerate() {
         let word = words[position as usize];
         let rows = &blocks[word.block_index as usize].rows[64 * word.word_index as usize..];
@@ -146,17 +146,20 @@ fn test_entries(
         if entries.len() < BATCH_LEN && index + 1 < undecided_words.len() {
             continue;
         }
-        for &(.., &row) in &entries {
-            live_rows
-                .as_words()
-                .get(row / 64)
-                .inspect(|&word| prefetch_address(word));
-            filter.inspect(|filter| filter.prefetch_row(row));
+        matches.clear();
+        matches.extend(entries.iter().map(|&(.., &row)| row));
+        retain_branchless(&mut matches, |row| live_rows.contains(row));
+        for condition in filter.map_or(&[][..], |filter| {
+            filter.expression.list_required_conditions()
+        }) {
+            condition.retain_listed_matches(Threshold::Possible, &mut matches);
         }
-        for (position, bit, &row) in entries.drain(..) {
-            let is_match = live_rows.contains(row)
-                && filter.is_none_or(|filter| filter.is_possible_match(row));
+        // The matches are a subsequence of the rows, and equal rows have equal results.
+        let mut match_index = 0;
+        for (position, bit, row) in entries.drain(..) {
+            let is_match = matches.get(match_index) == Some(row);
             words[position as usize].bits |= u64::from(is_match) << bit;
+            match_index += usize::from(is_match);
         }
     }
 }

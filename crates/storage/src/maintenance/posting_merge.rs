@@ -8,6 +8,7 @@ use liveshard_payload_index::{ColumnEncoder, Dictionaries};
 use liveshard_runtime::Runtime;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use tokio::time::Instant;
 
 use super::posting_plan::{ColumnPolicy, Step, StepKind, plan_step};
 use crate::{
@@ -86,17 +87,20 @@ async fn start_step(replica: Arc<Replica>, kind: StepKind) -> Option<StepInput> 
     replica.update_state(|state| {
         let (column_index, position, step) = find_step(state)?;
         let vector_count = state.context.get_posted_vector_count();
+        let group = &state.view.columns[column_index].groups[position];
+        let column_policy = ColumnPolicy::new(state, group, state.last_write_time.elapsed());
         let group = &mut state.get_view_mut().get_column_mut(column_index).groups[position];
         group.changed_rows = Some(Arc::default());
-        if kind == StepKind::Segments {
-            group.freeze_buffer(vector_count);
+        match kind {
+            StepKind::Segments => group.freeze_buffer(vector_count),
+            StepKind::Base => {}
+            StepKind::Columns => group.column_update_time = Some(Instant::now()),
         }
-        let group = group.clone();
         Some(StepInput {
             step,
             column_index,
-            column_policy: ColumnPolicy::new(state, &group, state.last_write_time.elapsed()),
-            group,
+            column_policy,
+            group: group.clone(),
             field_indexes: state.view.field_indexes.clone(),
             range_row_count: state.context.options.max_segment_rows / ROW_RANGES_PER_SEGMENT,
             runtime: replica.get_runtime().clone(),

@@ -22,6 +22,10 @@ const FULL_MERGE_DELAY_FACTOR: u32 = 20;
 /// Columns are updated when one in this many of their entries has changed. A search tests such an
 /// entry at about 200 times the cost of another.
 const CHANGED_ENTRY_DIVISOR: usize = 256;
+/// An update copies whole columns, so this divisor applies only to those of a certain age.
+const OLD_CHANGED_ENTRY_DIVISOR: usize = 2048;
+/// That age, as a multiple of `StorageOptions::idle_delay`.
+const OLD_COLUMN_DELAY_FACTOR: u32 = 30;
 
 /// Each kind gets a turn in every round of the job, so that none waits for a long backlog of another.
 #[derive(Clone, Copy, PartialEq)]
@@ -172,6 +176,7 @@ pub(super) struct ColumnPolicy {
     /// A search tests all entries of a smaller segment, which the next merges replace soon.
     min_entry_count: usize,
     min_changed_count: usize,
+    changed_entry_divisor: usize,
 }
 
 impl ColumnPolicy {
@@ -179,6 +184,7 @@ impl ColumnPolicy {
         let planner = Planner::new(state, group, idle_time);
         let buffer_rows = planner.options.posting_buffer_rows;
         let ratio = planner.base_ratio as usize;
+        let old_age = planner.options.idle_delay * OLD_COLUMN_DELAY_FACTOR;
         let min_row_count = (group.rows.len() / (8 * ratio)).max(buffer_rows / 2);
         Self {
             min_entry_count: if planner.is_level_due() {
@@ -187,6 +193,10 @@ impl ColumnPolicy {
                 2 * min_row_count
             },
             min_changed_count: buffer_rows.div_ceil(8),
+            changed_entry_divisor: match group.column_update_time {
+                Some(time) if time.elapsed() < old_age => CHANGED_ENTRY_DIVISOR,
+                _ => OLD_CHANGED_ENTRY_DIVISOR,
+            },
         }
     }
 
@@ -194,7 +204,7 @@ impl ColumnPolicy {
         let Some(columns) = block.columns else {
             return block.rows.len() >= self.min_entry_count;
         };
-        let min_count = (block.rows.len() / CHANGED_ENTRY_DIVISOR).max(self.min_changed_count);
+        let min_count = (block.rows.len() / self.changed_entry_divisor).max(self.min_changed_count);
         columns.get_changed_count() >= min_count
             || !columns.covers_indexes(indexes.iter().map(|(_, index)| index))
     }
