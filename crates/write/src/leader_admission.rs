@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use liveshard_model::{ClusterVersion, NodeId, ReplicaLag, SpaceLevel};
+use liveshard_model::{ClusterVersion, NodeId, SpaceLevel};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::{OverloadCause, ProposeError};
 use liveshard_storage::WriteAdmission;
@@ -46,10 +46,7 @@ pub(crate) async fn wait_for_admission<'a>(
         let status = statuses.wait_for(|status| !status.is_leader || status.is_stopped);
         Some(status.await.ok()?.leader?.node_id)
     };
-    let memtable_admission = async {
-        queue.pace_write(find_max_lag(server, replica)).await;
-        wait_for_memtables(server, replica, byte_count).await
-    };
+    let memtable_admission = wait_for_memtables(server, replica, byte_count);
     tokio::select! {
         biased;
         admission = entry.wait_for_slot(byte_count, memtable_admission) => Ok(admission),
@@ -58,18 +55,6 @@ pub(crate) async fn wait_for_admission<'a>(
             timeout: ADMISSION_TIMEOUT,
         })),
     }
-}
-
-fn find_max_lag(server: &ProposalServer, replica: &ShardReplica) -> ReplicaLag {
-    let (transport, status) = (&server.transport, replica.get_group().get_status());
-    (status.effective_configuration.list_voters())
-        .map(|voter| (transport.get_replica_lag(voter.replica_id), voter.node_id))
-        .filter(|&(lag, node_id)| {
-            lag >= ReplicaLag::ANNOUNCED && transport.get_peer_status(node_id).is_healthy()
-        })
-        .map(|(lag, _)| lag)
-        .max()
-        .unwrap_or_default()
 }
 
 /// Returns `None` if flushes lack disk space, in which case the group decides.

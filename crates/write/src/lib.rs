@@ -1,6 +1,5 @@
 //! Writes that take effect exactly once, across retries and failovers (G1).
 
-mod catch_up_pacer;
 mod coordinator;
 mod filtered;
 mod leader_admission;

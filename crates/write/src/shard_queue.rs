@@ -3,14 +3,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use liveshard_model::ReplicaLag;
 use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep_until},
-};
-
-use crate::catch_up_pacer::CatchUpPacer;
+use tokio::{sync::Notify, time::Instant};
 
 /// The window stops growing once writes take this much longer than `State::min_latency`.
 const TARGET_DELAY: Duration = Duration::from_millis(200);
@@ -47,7 +41,6 @@ struct State {
     last_overload_time: Option<Instant>,
     /// When writes left the queue, within the last `OBSERVATION_PERIOD`.
     dequeue_times: VecDeque<Instant>,
-    pacer: CatchUpPacer,
 }
 
 /// A write that waits in the queue.
@@ -73,7 +66,6 @@ impl Default for ShardQueue {
                 last_empty_time: Instant::now(),
                 last_overload_time: None,
                 dequeue_times: VecDeque::new(),
-                pacer: CatchUpPacer::default(),
             }),
         }
     }
@@ -89,23 +81,13 @@ impl ShardQueue {
         QueueEntry(self)
     }
 
-    /// Delays the first write of a flood while a voter with `lag` can catch up.
-    pub async fn pace_write(&self, lag: ReplicaLag) {
-        let write_time = {
-            let mut state = self.state.lock();
-            let flood_rate = state.is_flooded().then(|| state.compute_dequeue_rate());
-            state.pacer.schedule_write(lag, flood_rate)
-        };
-        if let Some(time) = write_time.filter(|&time| time > Instant::now()) {
-            sleep_until(time).await;
-        }
-    }
-
     /// Returns by how much the expected wait of the last write exceeds `TARGET_WAIT`, up to
     /// `BURST_DURATION`. Returns `None` unless the queue is overloaded.
     pub fn estimate_excess_wait(&self) -> Option<Duration> {
         let mut state = self.state.lock();
-        if !state.is_flooded() {
+        if state.last_empty_time.elapsed() < BURST_DURATION
+            && (state.last_overload_time).is_none_or(|time| time.elapsed() > OBSERVATION_PERIOD)
+        {
             return None;
         }
         let capacity = MIN_QUEUE_CAPACITY
@@ -120,12 +102,6 @@ impl ShardQueue {
 }
 
 impl State {
-    /// Valid while a write is queued.
-    fn is_flooded(&self) -> bool {
-        self.last_empty_time.elapsed() >= BURST_DURATION
-            || (self.last_overload_time).is_some_and(|time| time.elapsed() <= OBSERVATION_PERIOD)
-    }
-
     fn remove_old_dequeue_times(&mut self) {
         let times = &mut self.dequeue_times;
         times.drain(..times.partition_point(|time| time.elapsed() > OBSERVATION_PERIOD));
