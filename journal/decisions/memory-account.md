@@ -61,3 +61,29 @@ from a full directory, one was killed before the training, and one 2 s after it.
 The load of 768 MiB was repeated with release builds, twice each and side by side, to see whether the account had made it worse. Without the account,
 the node was killed at 1.31 and 1.56 million points, and three of four restarts were killed too. With it, both runs got 507 at 1.36 million. One node was killed
 within the next 8 s, and both restarted.
+
+## Borrowing, and the remaining charges
+
+This section supersedes "What still ends a node", and the first two limits above.
+
+| Change | Why |
+| --- | --- |
+| Write steps, files, downloads and anonymous connections borrow from the requests' share, up to their sizes in 0.3.0 | The fixed shares were up to eight times smaller. Log entries still have a quarter of their former size. |
+| Trainings and merges borrow; codebooks, index builds and staged replicas count as points | They were in no share. |
+| Above 38/64, indexes omit the terms of every row | Committed updates and index builds cannot be refused, and readers already scan omitted rows. Refusing all updates would let one new index stop a price feed. |
+| Inserts wait while the points are large and little memory is measured | The estimate misses the allocator's overhead and copied pages. Small points are exempt, so that another program causes no refusal. |
+| A sample is read 64 rows at a time | A bulk read keeps the records between its rows. A sample of 2% thus held 50 times its size, which is why smaller batches had not sufficed. |
+
+One node with two shards, single runs on a busy machine:
+
+| Workload | Memory | Before | Now |
+| --- | --- | --- | --- |
+| Upserts of 128 dimensions, with four indexes | 768 MiB | Killed at 1.04 million points, beside a training | 507 at 1.30 million, and a restart. With all but the last change: killed at 1.19 million |
+| 30 indexed integers added to 500,000 points | 384 MiB | Killed, as above | All succeed. The points stop at 224 MiB |
+| A new index of 30 integers on 500,000 points | 384 MiB | Killed, as above | Survives, and restarts with 296 MiB resident |
+
+Work first borrowed from the memtables too. A step then lowered their limit by its own reservation, gave up its turn because they were full, and so
+raised the limit again, forever. `concurrent_large_writes_complete` caught that.
+
+After a training, the node of 768 MiB still reached 651 MiB at an estimate of 273 MiB, while it encoded its vectors again. That peak is unexplained and
+uncharged, and only the measured shortage bounds it. The planner still ignores memory.

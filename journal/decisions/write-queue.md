@@ -68,5 +68,5 @@ kept the window at its minimum. These are the successes and refusals of closed l
 - Each coordinator still sends one write per notice, which lasts at most 2 s. With very many coordinators and a stopped flush, only the timeout
   of 20 s bounds the queue. At cluster version 3 there are no notices or reports between nodes.
 - A queue in the network, or in a coordinator's executor, shows only once it slows the commits.
-- **Reads keep their controller.** They wait in executors, on disks, in frames and in the network, and none of these queues shows the others. Refusing
+- **Reads kept their controller,** until [read-queue-wait.md](read-queue-wait.md). They wait in executors, on disks, in frames and in the network, and none of these queues shows the others. Refusing
   on the replica has the same flaw as for writes. No version by queue time was built.

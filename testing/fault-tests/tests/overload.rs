@@ -10,7 +10,7 @@ use liveshard_fault_tests::{
 };
 use liveshard_history::Write;
 use liveshard_model::*;
-use liveshard_simulator::{Simulation, run_simulation};
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use liveshard_storage::StorageOptions;
 use tokio::time::{Duration, Instant, sleep, sleep_until, timeout};
 
@@ -225,6 +225,35 @@ fn failover_and_rebuild_below_the_capacity_refuse_no_write() {
         let send_write = async |_: &Host| upsert_batch(&cluster, &host, BATCH_POINT_COUNT).await;
         let writes = send_load(&cluster, 0.6 * capacity, 60, send_write);
         assert_successes(&join(writes, replace_host).await.0);
+    });
+}
+
+/// A known issue; see `journal/not-shipped/catch-up-pacing.md`.
+#[test]
+#[should_panic(expected = "is false after 100s")]
+fn restarted_node_becomes_ready_during_a_flood() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 1).await;
+        let capacity = measure_capacity(&cluster).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let restart_follower = async {
+            sleep(Duration::from_secs(20)).await;
+            hosts[2].machine.kill_process();
+            sleep(Duration::from_secs(4)).await;
+            hosts[2].restart_process();
+            wait_until(Duration::from_secs(100), || hosts[2].is_ready()).await;
+        };
+        let send_write =
+            async |_: &Host| upsert_batch(&cluster, &hosts[0], BATCH_POINT_COUNT).await;
+        let flood = send_load(&cluster, 2.0 * capacity, 160, send_write);
+        let responses = join(flood, restart_follower).await.0;
+        let late_count = (responses.iter())
+            .filter(|response| response.send_time.as_secs() >= 130 && response.is_success())
+            .count();
+        assert!(
+            late_count as f64 >= 0.8 * 30.0 * capacity,
+            "{late_count} writes at {capacity}/s"
+        );
     });
 }
 
