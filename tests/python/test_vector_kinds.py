@@ -1,9 +1,12 @@
 """Datatypes and multi-vectors, compared with the client's local mode and with NumPy."""
 
+import subprocess
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
+from dev_cluster import BINARY_PATH, DevCluster
 from qdrant_client import QdrantClient, models
 from reference import assert_hits_equal, build_match_filter, expect_error
 
@@ -178,3 +181,51 @@ def test_invalid_vectors_fail_the_whole_request(client: QdrantClient, name: str)
         with expect_error(400, text):
             client.query_points(name, vector, using=vector_name)
     assert client.count(name).count == 0
+
+
+def test_migration_copies_and_verifies_every_kind(cluster: DevCluster, tmp_path: Path) -> None:
+    client, rng = cluster.connect_client(0, "rest"), np.random.default_rng(4)
+    config = {
+        f"{datatype}-{is_multi}": models.VectorParams(
+            size=DIMENSION,
+            distance="Cosine",
+            datatype=datatype,
+            multivector_config=MAX_SIM if is_multi else None,
+        )
+        for datatype in ["float32", "float16", "uint8"]
+        for is_multi in [False, True]
+    }
+
+    def write_points(point_count: int) -> None:
+        vectors = {
+            key: rng.uniform(0, 255, (point_count, 3, DIMENSION))[
+                :, slice(None) if params.multivector_config else 0
+            ].tolist()
+            for key, params in config.items()
+        }
+        client.upsert("kinds", models.Batch(ids=list(range(point_count)), vectors=vectors))
+
+    def run_migration(target_name: str, *arguments: str) -> None:
+        url = cluster.get_url(0)
+        command = [BINARY_PATH, "migrate", "kinds", "--source-url", url, "--url", url]
+        subprocess.run(
+            [*command, "--target-collection", target_name, *arguments], cwd=tmp_path, check=True
+        )
+
+    client.create_collection("kinds", config)
+    write_points(100)
+    run_migration("copy")
+    halves = {
+        key: params.model_copy(update={"datatype": "float16"}) for key, params in config.items()
+    }
+    client.create_collection("halves", halves)
+    for target_name in ["halves", "copy"] * 2:
+        write_points(10)
+        run_migration(target_name, "--update")
+        run_migration(target_name, "--verify")
+    assert client.get_collection("copy").config.params.vectors == config
+    source, copy = (client.scroll(key, limit=100, with_vectors=True) for key in ["kinds", "copy"])
+    assert source == copy
+    for key in ["kinds", "copy", "halves"]:
+        client.delete_collection(key)
+    client.close()
