@@ -216,7 +216,8 @@ def test_migration_copies_and_verifies_every_kind(cluster: DevCluster, tmp_path:
     write_points(100)
     run_migration("copy")
     halves = {
-        key: params.model_copy(update={"datatype": "float16"}) for key, params in config.items()
+        key: params.model_copy(update={"datatype": models.Datatype.FLOAT16})
+        for key, params in config.items()
     }
     client.create_collection("halves", halves)
     for target_name in ["halves", "copy"] * 2:

@@ -249,7 +249,7 @@ fn capture_fails_if_the_names_change_and_a_restore_refuses_changes() {
 }
 
 #[test]
-fn delayed_write_of_a_removed_vector_does_not_reach_its_successor() {
+fn delayed_write_is_validated_against_the_successor_of_its_vector() {
     run_simulation(1, async |simulation| {
         let (fixture, host) = start_fixture(&simulation, 3).await;
         let (writer, [params, next_params, ..]) =
