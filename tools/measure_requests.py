@@ -129,6 +129,20 @@ def measure_latency_ms(send_request: Callable[[int], object]) -> str:
     return f"{statistics.median(durations_ms):.1f} ({max(durations_ms):.0f})"
 
 
+def connect_clients(url: str, grpc_port: int) -> list[QdrantClient]:
+    """Returns a REST client and a gRPC client."""
+    return [
+        QdrantClient(
+            url,
+            grpc_port=grpc_port,
+            prefer_grpc=prefers_grpc,
+            timeout=TIMEOUT_SECONDS,
+            check_compatibility=False,
+        )
+        for prefers_grpc in [False, True]
+    ]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", default="http://127.0.0.1:6333")
@@ -138,16 +152,7 @@ def main() -> None:
     parser.add_argument("--match", default="", help="a substring of the names of the requests")
     arguments = parser.parse_args()
     name = f"requests_{arguments.points}_{arguments.shards}"
-    clients = [
-        QdrantClient(
-            arguments.url,
-            grpc_port=arguments.grpc_port,
-            prefer_grpc=prefers_grpc,
-            timeout=TIMEOUT_SECONDS,
-            check_compatibility=False,
-        )
-        for prefers_grpc in [False, True]
-    ]
+    clients = connect_clients(arguments.url, arguments.grpc_port)
     if not clients[0].collection_exists(name):
         load_catalog(clients[1], name, arguments.points, arguments.shards)
     requests = [list_requests(client, name) for client in clients]

@@ -11,7 +11,8 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from local_catalog import LIMIT, TIMEOUT_SECONDS, wait_until
+from local_catalog import LIMIT, wait_until
+from measure_requests import connect_clients
 from numpy.typing import NDArray
 from qdrant_client import QdrantClient, models
 
@@ -35,16 +36,7 @@ class Server:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.process_directory = Path(f"/proc/{arguments.pid}")
         self.data_directory: Path = arguments.data_directory
-        self.clients = [
-            QdrantClient(
-                arguments.url,
-                grpc_port=arguments.grpc_port,
-                prefer_grpc=prefers_grpc,
-                timeout=TIMEOUT_SECONDS,
-                check_compatibility=False,
-            )
-            for prefers_grpc in [False, True]
-        ]
+        self.clients = connect_clients(arguments.url, arguments.grpc_port)
 
     def read_cpu_ms(self) -> float:
         paths = self.process_directory.glob("task/*/schedstat")

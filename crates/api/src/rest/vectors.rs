@@ -83,41 +83,10 @@ impl<'de> Visitor<'de> for Components<'_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<usize, A::Error> {
         let initial_len = self.0.len();
-        while let Some(Component(component)) = array.next_element()? {
+        while let Some(component) = array.next_element()? {
             self.0.push(component);
         }
         Ok(self.0.len() - initial_len)
-    }
-}
-
-/// An `f32` whose type error names no Rust type.
-struct Component(f32);
-
-impl<'de> Deserialize<'de> for Component {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct ComponentVisitor;
-
-        impl Visitor<'_> for ComponentVisitor {
-            type Value = f32;
-
-            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-                formatter.write_str("a number")
-            }
-
-            fn visit_f64<E>(self, number: f64) -> Result<f32, E> {
-                Ok(number as f32)
-            }
-
-            fn visit_i64<E>(self, number: i64) -> Result<f32, E> {
-                Ok(number as f32)
-            }
-
-            fn visit_u64<E>(self, number: u64) -> Result<f32, E> {
-                Ok(number as f32)
-            }
-        }
-
-        deserializer.deserialize_f32(ComponentVisitor).map(Self)
     }
 }
 
