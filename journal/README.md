@@ -25,8 +25,10 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A review of consensus, reads and old disks](decisions/consensus-review.md)
 - [Repairing corrupt files](decisions/corruption-repair.md)
 - [Model-checking the cutover](decisions/cutover-model.md)
+- [Datatypes and multi-vectors](decisions/datatypes-and-multi-vectors.md)
 - [A deletion under a text index failed all searches of its collection](decisions/deferred-posting-removal.md)
 - [A deletion needs a proof](decisions/deletion-needs-proof.md)
+- [Checkpoints and restores in the disk account](decisions/disk-account.md)
 - [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
 - [Extensible formats for shard data](decisions/extensible-data-formats.md)
 - [Defects found by the scripted fault tests](decisions/failure-catalog.md)
@@ -43,6 +45,8 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Which of Qdrant's request fields were ignored](decisions/ignored-request-fields.md)
 - [Backups of tens of terabytes](decisions/large-backups.md)
 - [Compaction, opening and checkpoints of large replicas](decisions/large-replicas.md)
+- [Filter columns in list order](decisions/list-ordered-columns.md)
+- [Sharing rounds of majority heartbeats](decisions/majority-delegation.md)
 - [Recovering without a majority](decisions/majority-loss.md)
 - [Membership and delivery of the shard map](decisions/membership.md)
 - [One memory account per node](decisions/memory-account.md)
@@ -60,15 +64,18 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A drop, a cancellation and a drain's plan reported what did not happen](decisions/outcomes-of-operations.md)
 - [A description had outdated parameters](decisions/outdated-descriptions.md)
 - [Refusing requests under overload](decisions/overload.md)
+- [Partitioned postings](decisions/partitioned-postings.md)
 - [Every local user could read the data](decisions/private-files.md)
 - [A plan per query, and no work per row or list](decisions/probe-plans.md)
 - [Independent check of the promises](decisions/promise-check.md)
 - [Converting two protocols into one model](decisions/protocol-conversion.md)
 - [Publishing shard maps and tables: RCU, epochs or reference counts](decisions/publishing-shard-tables.md)
+- [Qdrant's test suites](decisions/qdrant-test-suites.md)
 - [Replacing a rack under load](decisions/rack-replacement.md)
 - [An own Raft core instead of openraft](decisions/raft-core.md)
 - [The read barrier](decisions/read-barrier.md)
 - [Frames for the parts of wide reads](decisions/read-frames.md)
+- [Refusing reads by their queue wait](decisions/read-queue-wait.md)
 - [Choosing replicas, retrying and hedging](decisions/read-routing.md)
 - [Readiness and shutdown](decisions/readiness.md)
 - [Filling new nodes, rebalancing and maintenance](decisions/rebalancing.md)
@@ -81,11 +88,13 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Waits after a restart that stay](decisions/restart-waits.md)
 - [The baseline of the `backup` benchmark](decisions/restore-benchmark-baseline.md)
 - [Retries](decisions/retries.md)
+- [One row of the retailer's cluster](decisions/row-of-machines.md)
 - [Lowering the cost of a search](decisions/search-cost.md)
 - [Delegating wide searches](decisions/search-delegation.md)
 - [Planning a search once, and rescoring it globally](decisions/search-phases.md)
 - [Peer encryption, client access control and parser fuzzing](decisions/security.md)
 - [The server binary links no test code](decisions/server-without-test-code.md)
+- [Sending the vector of a wide search in 16 bits](decisions/short-query-vectors.md)
 - [The random whole-cluster fault test](decisions/simulation.md)
 - [Deterministic simulation](decisions/simulator.md)
 - [A shard logs the hashes of its snapshots](decisions/snapshot-hashes.md)
@@ -96,11 +105,14 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Standard terms for private metaphors](decisions/standard-vocabulary.md)
 - [Storage layout: one row space per replica](decisions/storage-layout.md)
 - [Record files: the same vector files on every replica](decisions/storage-record-files.md)
+- [Strict mode and JWTs](decisions/strict-mode-and-jwts.md)
 - [Tagged fields for new metadata](decisions/tagged-metadata.md)
+- [Text analysis, scoring and keyword prefixes](decisions/text-indexes.md)
 - [The CPU time and the network queue of a transfer](decisions/transfer-cpu-and-network.md)
 - [The priority of rebuilds, and the slots of a rebalance](decisions/transfer-priority.md)
 - [Correcting how filters read values](decisions/value-rules.md)
 - [Recall where the codebook or the codes are imprecise](decisions/vector-error-bounds.md)
+- [Adding and removing vector names](decisions/vector-names.md)
 - [Codes, postings and codebook training](decisions/vector-postings.md)
 - [Projecting high-dimensional vectors](decisions/vector-projection.md)
 - [Recall for rare topics and unrelated queries](decisions/vector-rare-topics.md)
@@ -458,6 +470,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 ## not-shipped
 
+- [Pacing a write flood for a restarted replica](not-shipped/catch-up-pacing.md)
 - [Training, distributing and replacing codebooks](not-shipped/codebook-lifecycle.md)
 - [The cost of a filter in one part of a search](not-shipped/filter-cost.md)
 - [A million lists](not-shipped/million-lists.md)
