@@ -198,6 +198,10 @@ async fn serve_delegated_search(
         collection: map.collections.get(&search.collection_id)?.clone(),
         map_version: search.map_version,
     };
+    // The codebook of this map may belong to a later vector of the name, with another dimension.
+    if resolved.collection.get_schema_version() > search.map_version {
+        return None;
+    }
     // The caller coordinates a large search itself.
     let refuse_memory = |byte_count| {
         let message = format!("a delegated search needs {byte_count} bytes of memory");
