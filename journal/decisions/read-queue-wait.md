@@ -27,6 +27,20 @@ The unit tests model a server of 1,000 requests per second, in virtual time.
 - **Intervals ended only with a success.** At four times the capacity with a client timeout of 500 ms, nothing succeeded, so nothing was refused.
   Cancellations now end an interval too, and over 900 requests per second succeed.
 
+## Results
+
+The former controller fails four of the ten unit tests: the short slowdown, disconnecting clients, 12 coordinators, and requests that become slower or are held.
+
+Three processes of one CPU each, debug build, on a machine with a load average near 100. Each window of 6 s followed 4 s of the same load:
+
+| Offered searches/s | Successful searches/s, in three alternating windows |
+| --- | --- |
+| 1,800, about the capacity | 1,719, 1,790, 1,825 |
+| 3,600 | 1,745, 1,953, 1,875 |
+
+An earlier run was worse: 1,869 of 2,000, then 1,500 of 4,000, which is 80%, and 1,223 of 8,000. The load of 500 that followed had no error.
+The latency of refusals, and the former controller under this load, were not measured.
+
 ## Limits
 
 - The first 1.4 s of an overload are admitted whole, twice as much as before.
