@@ -36,11 +36,11 @@ One shard of 25 million points with a million lists, after the writes of 30 minu
 | CPU µs per list, without a filter | 4.0 | 0.8 |
 | CPU seconds of the merges after opening, with the columns | 15 | 14 |
 | Bytes per point after those merges, and at their peak | 436, 473 | 427, 461 |
-| CPU seconds to store 5 million encoded points as fast as possible | 86 | 88 |
-| Bytes per point after that, and at the peak | 455, 653 | 512, 818 |
+| CPU seconds to store 5 million encoded points as fast as possible | 86 and 100 | 88 and 108 |
+| Bytes per point after that, and at the peak | 465, 627 | 459, 553 |
 
-The last row is worse. The peaks include memtables of up to 1 GiB, or 215 bytes per point. The cause of the difference was not found. The
-allocator may retain parts of under 2 MiB, which a level of such a shard has.
+The peaks of the last row include memtables of up to 1 GiB, or 215 bytes per point. Before merges paused for old views, that row was 512 and 818.
+Encoding a vector takes 75 µs, so the 2% to 8% more for storing it are under 2% of an upload. A replica that catches up pays them in the background.
 
 ## Wrong guesses
 

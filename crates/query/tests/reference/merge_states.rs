@@ -4,8 +4,11 @@
 use std::time::Duration;
 
 use liveshard_index::Postings;
+use liveshard_payload_index::{
+    CompiledFilter, EntryBlock, EntryWord, FieldIndex, retain_matching_entries,
+};
 use liveshard_simulator::SimulatedNode;
-use liveshard_storage::{PostingGroup, StorageOptions};
+use liveshard_storage::{PostingGroup, StorageOptions, View};
 use tokio::time::sleep;
 
 use super::*;
@@ -99,5 +102,64 @@ fn merges_of_the_base_pause_while_an_old_view_retains_their_inputs() {
             collect_statistics(&collection.load_views()).segment_count,
             1
         );
+    });
+}
+
+/// Compares the selection of all entries with and without their columns.
+fn check_columns(view: &View, filter: &Filter) {
+    let get_field_type =
+        |path: &JsonPath| view.get_field_index(path).map(FieldIndex::get_field_type);
+    let compiled = CompiledFilter::new(filter, &get_field_type);
+    let (bound, column) = (compiled.bind_to_shard(view), view.get_vector_column(""));
+    let group = &column.unwrap().get_posting_groups()[0];
+    let select_entries = |block: EntryBlock| {
+        let create_word = |(rows, word_index): (&[_], _)| EntryWord {
+            bits: u64::MAX >> (64 - rows.len()),
+            block_index: 0,
+            word_index,
+        };
+        let mut words = Vec::from_iter(block.rows.chunks(64).zip(0..).map(create_word));
+        retain_matching_entries(group.get_rows(), Some(&bound), &[block], &mut words);
+        Vec::from_iter(words.iter().map(|word| word.bits))
+    };
+    let blocks = group
+        .iterate_postings()
+        .flat_map(|postings| match postings {
+            Postings::Segment(segment) => vec![segment.to_block()],
+            Postings::Partitioned(postings) => postings.iterate_blocks().collect(),
+            Postings::Buffer(_) => Vec::new(),
+        });
+    for block in blocks {
+        let expected = select_entries(EntryBlock {
+            columns: None,
+            ..block
+        });
+        assert!(select_entries(block) == expected, "{filter:?}");
+    }
+}
+
+#[test]
+fn columns_have_the_writes_that_arrive_during_each_step_of_a_merge() {
+    run_simulation(3, async |simulation| {
+        let node = simulation.add_node("a");
+        let mut collection = create_replica(&node, 512).await;
+        let hold_merges = || node.get_failpoints().hold_failpoint("storage.merge");
+        let (mut merges, filters) = (hold_merges(), create_filters());
+        for round in 0..120 {
+            let point_count = POINT_COUNT / 2 + 20 * round;
+            collection
+                .upsert_points(point_count..point_count + 20)
+                .await;
+            merges.wait_for_hits(1).await;
+            // The rows of a long sequence of writes are marked outside the lock.
+            let stride = if round % 10 == 0 { 2 } else { 23 };
+            (collection.change_points((round..point_count).step_by(stride))).await;
+            drop(merges);
+            merges = hold_merges();
+            sleep(Duration::from_millis(50)).await;
+            for filter in &filters[..4] {
+                check_columns(&collection.load_views()[0], filter);
+            }
+        }
     });
 }
