@@ -5,6 +5,9 @@ Passages of up to 24 words are deduplicated, shuffled, split into points, tuning
 reporting queries, and embedded with all-MiniLM-L6-v2. Each output is an .fbin file: the row count
 and the dimension as little-endian u32, then the rows as little-endian f32, at unit length.
 
+It also writes short queries, misspelled ones, and `categories.fbin`: the centroids of 16 clusters.
+The category of a point is its nearest centroid, so a filter on it correlates with the vectors.
+
 Requires Debian 12 (for `apt-get download`) and the packages in requirements.txt.
 """
 
@@ -18,12 +21,15 @@ import numpy.typing as npt
 import onnxruntime  # type: ignore[import-untyped]
 from debian_passages import collect_passages
 from huggingface_hub import hf_hub_download
+from short_queries import generate_queries
 from tokenizers import Tokenizer  # type: ignore[import-untyped]
 
 MODEL_NAME = "Xenova/all-MiniLM-L6-v2"
 DIMENSION = 384
 MAX_TOKEN_COUNT = 64
 BATCH_SIZE = 32
+CATEGORY_COUNT = 16
+CATEGORY_ITERATION_COUNT = 20
 
 Matrix = npt.NDArray[np.float32]
 
@@ -67,6 +73,17 @@ def embed_passages(passages: list[str], thread_count: int) -> Matrix:
     return vectors
 
 
+def train_categories(vectors: Matrix) -> Matrix:
+    """Return the unit centroids of spherical k-means."""
+    centroids = vectors[:CATEGORY_COUNT].copy()
+    for _ in range(CATEGORY_ITERATION_COUNT):
+        categories = (vectors @ centroids.T).argmax(axis=1)
+        # The previous centroid keeps the sum of an empty cluster nonzero.
+        np.add.at(centroids, categories, vectors)
+        centroids /= np.linalg.norm(centroids, axis=1, keepdims=True)
+    return centroids
+
+
 def write_fbin(path: Path, vectors: Matrix) -> None:
     with path.open("wb") as file:
         np.array(vectors.shape, dtype="<u4").tofile(file)
@@ -93,6 +110,10 @@ def main() -> None:
     parts = np.split(vectors, [arguments.query_count, 2 * arguments.query_count])
     for name, part in zip(["queries-tuning", "queries-reporting", "points"], parts, strict=True):
         write_fbin(arguments.output_directory / f"{name}.fbin", part)
+    write_fbin(arguments.output_directory / "categories.fbin", train_categories(parts[0]))
+    for name, queries in generate_queries(passages[: arguments.query_count]).items():
+        query_vectors = embed_passages(queries, arguments.thread_count)
+        write_fbin(arguments.output_directory / f"queries-{name}.fbin", query_vectors)
 
 
 if __name__ == "__main__":

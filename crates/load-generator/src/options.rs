@@ -14,6 +14,9 @@ pub struct CollectionOptions {
     /// Directory written by tools/build_embeddings.py [default: synthetic vectors]
     #[arg(long = "dataset")]
     pub dataset_directory: Option<PathBuf>,
+    /// Use the data set's short and misspelled queries, and categories that correlate with the vectors
+    #[arg(long = "shop-queries", requires = "dataset_directory")]
+    pub has_shop_queries: bool,
     /// Number of points to load
     #[arg(long = "points", default_value = "1000000")]
     pub point_count: NonZeroUsize,

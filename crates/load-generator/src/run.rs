@@ -147,7 +147,9 @@ pub async fn prepare_workload(
 pub fn open_catalog(collection: &CollectionOptions) -> Result<Catalog> {
     let point_count = collection.point_count.get();
     Ok(match &collection.dataset_directory {
-        Some(directory) => Catalog::from_dataset(directory, point_count)?,
+        Some(directory) => {
+            Catalog::from_dataset(directory, point_count, collection.has_shop_queries)?
+        }
         None => Catalog::from_seed(collection.seed, point_count, collection.dimension.get()),
     })
 }

@@ -36,6 +36,21 @@ impl VectorFile {
         Ok(Self { mapping, dimension })
     }
 
+    pub fn with_dimension(
+        path: &Path,
+        required_row_count: usize,
+        dimension: usize,
+    ) -> Result<Self> {
+        let file = Self::from_path(path, required_row_count)?;
+        ensure!(
+            file.dimension == dimension,
+            "{} has dimension {}, expected {dimension}",
+            path.display(),
+            file.dimension
+        );
+        Ok(file)
+    }
+
     pub fn get_row(&self, row: usize) -> &[f32] {
         &bytemuck::cast_slice(&self.mapping[HEADER_BYTES..])[row * self.dimension..]
             [..self.dimension]

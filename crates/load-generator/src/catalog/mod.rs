@@ -1,18 +1,20 @@
 //! The benchmark's data. Every version of every point is a pure function of its id and version,
 //! so nothing is stored and the catalog's memory use does not grow with the point count.
 
+mod categories;
 mod fbin;
 mod product;
 mod synthetic;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use ndarray::{Array1, Array2, arr1};
 use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use rand_xoshiro::SplitMix64;
 
+use self::categories::assign_rows_by_category;
 use self::fbin::VectorFile;
 pub use self::product::{FilterKind, INDEXED_FIELDS, Product, ProductFilter};
 use self::synthetic::SyntheticModel;
@@ -44,6 +46,8 @@ enum VectorSource {
     Real {
         directory: PathBuf,
         points: VectorFile,
+        /// With shop queries, the row of `points` for each id.
+        category_rows: Option<Vec<u32>>,
     },
     Synthetic(SyntheticModel),
 }
@@ -56,14 +60,22 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn from_dataset(directory: &Path, point_count: usize) -> Result<Self> {
+    pub fn from_dataset(
+        directory: &Path,
+        point_count: usize,
+        has_shop_queries: bool,
+    ) -> Result<Self> {
         let points = VectorFile::from_path(&directory.join("points.fbin"), point_count)?;
+        let category_rows =
+            has_shop_queries.then(|| assign_rows_by_category(directory, &points, point_count));
+        let category_rows = category_rows.transpose()?;
         Ok(Self {
             point_count: point_count as u64,
             dimension: points.dimension,
             source: VectorSource::Real {
                 directory: directory.to_owned(),
                 points,
+                category_rows,
             },
         })
     }
@@ -80,8 +92,14 @@ impl Catalog {
     /// `vector_version` is 0 for the loaded vector, or the version that an upsert wrote.
     pub fn generate_vector(&self, id: u64, vector_version: u32) -> Array1<f32> {
         let loaded = match &self.source {
-            VectorSource::Real { points, .. } => {
-                normalize_vector(arr1(points.get_row(id as usize)))
+            VectorSource::Real {
+                points,
+                category_rows,
+                ..
+            } => {
+                let row =
+                    (category_rows.as_ref()).map_or(id as usize, |rows| rows[id as usize] as usize);
+                normalize_vector(arr1(points.get_row(row)))
             }
             VectorSource::Synthetic(model) => model.generate_vector(Stream::Points, id),
         };
@@ -100,14 +118,33 @@ impl Catalog {
             QueryPurpose::Reporting => ("queries-reporting.fbin", Stream::ReportingQueries),
         };
         Ok(match &self.source {
+            VectorSource::Real {
+                directory,
+                category_rows: Some(_),
+                ..
+            } => {
+                let open_file = |name| {
+                    VectorFile::with_dimension(
+                        &directory.join(name),
+                        query_count.next_multiple_of(2),
+                        self.dimension,
+                    )
+                };
+                let files = [
+                    open_file("queries-short.fbin")?,
+                    open_file("queries-misspelled.fbin")?,
+                ];
+                // Each purpose has every second row of each file.
+                self.build_matrix(query_count, |row| {
+                    normalize_vector(arr1(files[row % 2].get_row(row / 2 * 2 + purpose as usize)))
+                })
+            }
             VectorSource::Real { directory, .. } => {
-                let file = VectorFile::from_path(&directory.join(file_name), query_count)?;
-                ensure!(
-                    file.dimension == self.dimension,
-                    "{file_name} has dimension {}, expected {}",
-                    file.dimension,
-                    self.dimension
-                );
+                let file = VectorFile::with_dimension(
+                    &directory.join(file_name),
+                    query_count,
+                    self.dimension,
+                )?;
                 self.build_matrix(query_count, |row| normalize_vector(arr1(file.get_row(row))))
             }
             VectorSource::Synthetic(model) => {

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::{Stream, create_rng};
 
-const CATEGORY_COUNT: u32 = 16;
+pub(super) const CATEGORY_COUNT: u32 = 16;
 const BRAND_COUNT: i64 = 100;
 const MAX_PRICE_CENTS: u32 = 100_000;
 const IN_STOCK_PROBABILITY: f64 = 0.8;
@@ -24,7 +24,7 @@ pub const INDEXED_FIELDS: [(&str, &str); 4] = [
 /// One version of a point's payload. Price and stock change with each version.
 pub struct Product {
     version: u32,
-    category: u32,
+    pub(super) category: u32,
     brand_id: i64,
     price: f64,
     is_in_stock: bool,
