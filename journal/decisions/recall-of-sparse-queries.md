@@ -49,5 +49,9 @@ the noise level of the medians. Both levels are zero for exact term vectors, so 
 | ±0.03 | 0.85, 0.90 | The same |
 
 The pairs are for 20,000 Cosine vectors of 512 dimensions, and 30,000 Euclid vectors of 768. The ratio was fixed before these runs.
-**Noise of 1% of a term still defeats the rule.** A lower ratio, or a bound on the energy outside the largest coordinates, would also match dense vectors with a decaying
+**Noise of 1% of a term defeated that rule.** A lower ratio, or a bound on the energy outside the largest coordinates, would also match dense vectors with a decaying
 spectrum and a mean of zero, and make all their searches scan; neither was measured. A deviation per coordinate would separate the two, but codebooks store none.
+
+The centroids separate them too. A query now also scans if its participation ratio is at most a sixteenth of the dimension, and its median cosine with 33
+centroids, times the square root of that ratio, is below 0.03. Points that share its coordinates give about 0.4. A limit of 0.08 made about one in 1,000
+dense queries of the slice benchmark scan, whose clusters vary along single coordinates. The test with noise of ±0.01 now passes. Larger noise was not measured again.

@@ -7,7 +7,8 @@ use liveshard_model::{Distance, VectorParams};
 use serde::{Deserialize, Serialize};
 
 use super::ProbePlan;
-use crate::kernels::normalize_vector;
+use crate::Codebook;
+use crate::kernels::{compute_dot, normalize_vector};
 use crate::space::{Query, Space, subtract_vectors};
 
 /// The coordinates of a difference of two vectors are closer to Gaussian than those of one vector.
@@ -19,6 +20,11 @@ const MIN_SPARSITY_RATIO: usize = 16;
 /// A term is a coordinate whose magnitude exceeds this multiple of `find_noise_level`, which is zero
 /// for exact term vectors.
 const MIN_TERM_TO_NOISE_RATIO: f32 = 100.0;
+
+/// Bounds the median cosine of `has_rare_terms`, multiplied by the square root of the term count. It is
+/// about 0.4 for Gaussian points that are padded with zeros.
+const MAX_RARE_COSINE: f32 = 0.03;
+const SAMPLED_CENTROID_COUNT: usize = 33;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
@@ -97,7 +103,36 @@ impl Effort {
 
 /// Whether `vector` has few terms, and most points lack one of them. Its neighbors then lie in the
 /// lists of their other terms. See `journal/decisions/recall-of-sparse-queries.md`.
-pub fn is_sparse_query(space: &Space, vector: &[f32]) -> bool {
+pub fn is_sparse_query(codebook: &Codebook, vector: &[f32]) -> bool {
+    has_terms_above_noise(&codebook.space, vector) || has_rare_terms(codebook, vector)
+}
+
+/// Whether few coordinates hold the energy of `vector`, and typical centroids are almost orthogonal
+/// to it. If all points had their energy in those coordinates, the cosines would be large.
+fn has_rare_terms(codebook: &Codebook, vector: &[f32]) -> bool {
+    let space = &codebook.space;
+    let mut direction = subtract_vectors(vector, &space.center);
+    normalize_vector(&mut direction);
+    direction.iter_mut().for_each(|value| *value *= *value);
+    // The participation ratio, which is the number of nonzero coordinates if those are equal.
+    let term_count = compute_dot(&direction, &direction).recip();
+    if term_count.is_nan() || term_count * MIN_SPARSITY_RATIO as f32 > vector.len() as f32 {
+        return false;
+    }
+    let mut point = space.prepare_point(vector).values;
+    normalize_vector(&mut point);
+    let list_count = codebook.get_list_count() - codebook.length_thresholds.len();
+    let lists = (0..list_count).step_by(list_count.div_ceil(SAMPLED_CENTROID_COUNT));
+    let mut cosines = Vec::from_iter(lists.map(|list| {
+        let mut centroid = codebook.table.lists.vectors.decode_vector(list);
+        normalize_vector(&mut centroid);
+        compute_dot(&point, &centroid).abs()
+    }));
+    let index = cosines.len() / 2;
+    *cosines.select_nth_unstable_by(index, f32::total_cmp).1 * term_count.sqrt() < MAX_RARE_COSINE
+}
+
+fn has_terms_above_noise(space: &Space, vector: &[f32]) -> bool {
     // These two passes reject a dense query without a selection.
     let max_noise =
         (vector.iter()).fold(0.0, |max, value| value.abs().max(max)) / MIN_TERM_TO_NOISE_RATIO;

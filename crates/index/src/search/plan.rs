@@ -83,7 +83,7 @@ impl Codebook {
     pub(super) fn plan_query(&self, vector: &[f32]) -> ProbePlan {
         ProbePlan {
             query: self.space.prepare_query(vector).to_packed(),
-            is_sparse: is_sparse_query(&self.space, vector),
+            is_sparse: is_sparse_query(self, vector),
             metric_deviation: compute_query_metric_deviation(&self.space, vector),
             own_list: None,
             lists: Vec::new(),

@@ -75,9 +75,7 @@ fn small_values_in_place_of_zeros_do_not_lower_the_recall() {
     }
 }
 
-/// A known issue; see `journal/decisions/recall-of-sparse-queries.md`.
 #[test]
-#[should_panic(expected = "recall@10 is")]
 fn noise_of_a_hundredth_of_a_term_does_not_lower_the_recall() {
     let [vectors, queries] =
         [(20_000, 6, 1.0), (QUERY_COUNT, 2, 0.0)].map(|(count, term_count, exponent)| {
