@@ -8,4 +8,3 @@ has only the sections that the work changed.
 Five of its fixes apply to 0.2.0 and were kept: the listen backlog, the permit of an index build, the overload limit after an
 idle period, the limit on running exact searches, and the join that is logged but not cached.
 
-[A million lists](million-lists.md) is separate work, whose code is in the repository and switched off.

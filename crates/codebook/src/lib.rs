@@ -3,6 +3,7 @@
 //! A codebook is derived data. Wherever it is missing, vectors are scanned exactly, so no step
 //! here affects the correctness of a result.
 
+mod calibration;
 mod distribution;
 mod encoding;
 mod manager;
@@ -13,7 +14,7 @@ mod tasks;
 mod training;
 
 pub use encoding::encode_points;
-pub use manager::CodebookManager;
+pub use manager::{CodebookManager, CodebookOptions};
 pub use recall::collect_estimated_recalls;
 pub use tasks::start_codebook_tasks;
 pub use training::requires_resized_codebook;

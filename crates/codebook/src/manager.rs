@@ -14,6 +14,25 @@ use parking_lot::Mutex;
 /// The latest recall of each vector name, with the codebook under which it was measured.
 pub(crate) type Measurements = BTreeMap<VectorName, (ContentHash, f32)>;
 
+/// The collection sizes from which the methods for large collections apply, at cluster version 4.
+/// See `journal/decisions/probe-budget.md`.
+#[derive(Clone, Copy, Debug)]
+pub struct CodebookOptions {
+    /// Searches have a calibrated probe budget. It is removed below half this size.
+    pub min_budgeted_vector_count: u64,
+    /// A codebook is trained in two levels, with up to a million lists.
+    pub min_split_vector_count: u64,
+}
+
+impl Default for CodebookOptions {
+    fn default() -> Self {
+        Self {
+            min_budgeted_vector_count: 1_000_000,
+            min_split_vector_count: 100_000_000,
+        }
+    }
+}
+
 /// Trains and fetches codebooks, and measures their recall.
 pub struct CodebookManager {
     pub(crate) runtime: Runtime,
@@ -23,8 +42,7 @@ pub struct CodebookManager {
     pub(crate) reconciler: Reconciler,
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) executor: Arc<QueryExecutor>,
-    /// See `NodeOptions::min_split_vector_count`.
-    pub(crate) min_split_vector_count: Option<u64>,
+    pub(crate) options: CodebookOptions,
     /// Has an entry only while this node is the collection's trainer.
     pub(crate) measured_recalls: Mutex<BTreeMap<CollectionId, Measurements>>,
 }
@@ -39,7 +57,7 @@ impl CodebookManager {
         reconciler: Reconciler,
         reader: Arc<ShardReader>,
         executor: Arc<QueryExecutor>,
-        min_split_vector_count: Option<u64>,
+        options: CodebookOptions,
     ) -> Arc<Self> {
         Arc::new(Self {
             measured_recalls: Mutex::default(),
@@ -50,7 +68,7 @@ impl CodebookManager {
             reconciler,
             reader,
             executor,
-            min_split_vector_count,
+            options,
         })
     }
 }

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_index::compute_scan_effort;
 use liveshard_model::{
-    CollectionId, QueryRequest, QueryTarget, ScoredRecord, SearchEffort, VectorInput, VectorName,
+    CollectionId, Filter, QueryRequest, QueryTarget, SearchEffort, VectorInput, VectorName,
 };
-use liveshard_read::query_points;
+use liveshard_read::{SampledQuery, query_points};
 use liveshard_routing::{CollectionResult, collect_reports, get_codebook, register_handler};
 use liveshard_shard_map::Collection;
 use liveshard_transport::{Rpc, TrafficClass};
@@ -24,7 +24,7 @@ const TARGET_RECALL: f32 = 0.95;
 const MAX_MISS_GROWTH_FACTOR: f32 = 1.8;
 
 const QUERY_COUNT: usize = 64;
-const LIMIT: usize = 10;
+pub(crate) const LIMIT: usize = 10;
 
 /// Up to this many vectors, results are compared with exact ones. Above, with a scan of all codes:
 /// probing more lists in the same order would miss the same neighbors.
@@ -108,16 +108,25 @@ pub(crate) async fn refresh_recall(
     if RecallBaseline::default().is_training_due(recall) {
         recall = recall.max(measure_recall(manager, collection, vector_name, vector_count).await?);
     }
+    store_recall(manager, collection, vector_name, recall);
+    Ok(recall)
+}
+
+pub(crate) fn store_recall(
+    manager: &CodebookManager,
+    collection: &Collection,
+    vector_name: &VectorName,
+    recall: f32,
+) {
     let measurement = (collection.codebooks[vector_name].hash, recall);
     let mut recalls = manager.measured_recalls.lock();
     recalls
         .entry(collection.id)
         .or_default()
         .insert(vector_name.clone(), measurement);
-    Ok(recall)
 }
 
-/// Searches for the neighbors of stored vectors, one at a time so that client requests do not wait.
+/// Searches for the neighbors of stored vectors.
 async fn measure_recall(
     manager: &CodebookManager,
     collection: &Arc<Collection>,
@@ -130,46 +139,121 @@ async fn measure_recall(
     } else {
         compute_scan_effort(vector_count, params.dimension)
     };
-    let sign = if params.distance.is_similarity() {
-        1.0
-    } else {
-        -1.0
+    let probe = RecallProbe {
+        manager,
+        collection,
+        vector_name,
+        limit: LIMIT + 1,
+        own_hit_count: 1,
     };
-    let vectors = collect_sample(manager, collection, vector_name, QUERY_COUNT).await?;
-    let failpoints = manager.runtime.get_failpoints();
-    let injected_miss_count = 20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
-    let (mut missed_count, mut expected_count) = (0, 0);
-    for vector in vectors.chunks(params.dimension).take(QUERY_COUNT) {
-        let search_neighbors = async |effort, offset| -> CollectionResult<Vec<ScoredRecord>> {
-            // A query is truncated to bytes before its normalization, which would leave zeros.
-            let scale = match params.is_normalized_for_scoring() {
-                true => f32::from(u8::MAX) / vector.iter().copied().fold(f32::EPSILON, f32::max),
-                false => 1.0,
-            };
-            let vector = vector.iter().map(|component| component * scale).collect();
-            let query = QueryTarget::Nearest(VectorInput::Vector(vector));
-            let request = QueryRequest {
-                vector_name: vector_name.clone(),
-                effort,
-                offset,
-                // One hit is normally the stored vector itself.
-                ..QueryRequest::new(query, LIMIT + 1)
-            };
-            let search =
-                |resolved| query_points(&manager.executor, resolved, vec![request.clone()]);
-            Ok(run_on_vector(manager, collection, vector_name, search)
-                .await?
-                .remove(0))
-        };
-        let expected_hits = search_neighbors(reference_effort, 0).await?;
-        let hits = search_neighbors(SearchEffort::Default, injected_miss_count).await?;
-        if let Some(last_hit) = expected_hits.get(LIMIT) {
-            let worse_hits = hits
-                .iter()
-                .filter(|hit| sign * hit.score < sign * last_hit.score);
-            missed_count += worse_hits.count().min(LIMIT);
-            expected_count += LIMIT;
+    let queries = collect_stored_queries(manager, collection, vector_name, QUERY_COUNT).await?;
+    let thresholds = probe.find_thresholds(&queries, reference_effort).await?;
+    (probe.measure_recall(&queries, &thresholds, SearchEffort::Default)).await
+}
+
+pub(crate) async fn collect_stored_queries(
+    manager: &CodebookManager,
+    collection: &Arc<Collection>,
+    vector_name: &VectorName,
+    query_count: usize,
+) -> CollectionResult<Vec<SampledQuery>> {
+    let vectors = collect_sample(manager, collection, vector_name, query_count).await?;
+    let vectors = vectors.chunks(collection.config.vectors[vector_name].dimension);
+    Ok(Vec::from_iter(vectors.take(query_count).map(|vector| {
+        SampledQuery {
+            vector: vector.to_vec().into(),
+            filter: Filter::default(),
         }
+    })))
+}
+
+/// Compares searches with deeper ones. It runs one at a time, so that client requests do not wait.
+pub(crate) struct RecallProbe<'a> {
+    pub manager: &'a CodebookManager,
+    pub collection: &'a Arc<Collection>,
+    pub vector_name: &'a VectorName,
+    pub limit: usize,
+    /// 1 for stored vectors, of which one hit is normally the vector itself.
+    pub own_hit_count: usize,
+}
+
+impl RecallProbe<'_> {
+    /// Returns the similarity of each query's last hit, or `None` if it has too few.
+    pub async fn find_thresholds(
+        &self,
+        queries: &[SampledQuery],
+        effort: SearchEffort,
+    ) -> CollectionResult<Vec<Option<f32>>> {
+        let mut thresholds = Vec::with_capacity(queries.len());
+        for query in queries {
+            let similarities = self.search_similarities(query, effort, 0).await?;
+            thresholds.push(similarities.get(self.limit - 1).copied());
+        }
+        Ok(thresholds)
     }
-    Ok(1.0 - missed_count as f32 / expected_count.max(1) as f32)
+
+    pub async fn measure_recall(
+        &self,
+        queries: &[SampledQuery],
+        thresholds: &[Option<f32>],
+        effort: SearchEffort,
+    ) -> CollectionResult<f32> {
+        let failpoints = self.manager.runtime.get_failpoints();
+        let injected_miss_count =
+            20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
+        let neighbor_count = self.limit - self.own_hit_count;
+        let (mut missed_count, mut expected_count) = (0, 0);
+        for (query, &threshold) in queries.iter().zip(thresholds) {
+            if let Some(threshold) = threshold {
+                let similarities =
+                    (self.search_similarities(query, effort, injected_miss_count)).await?;
+                let worse_count = similarities
+                    .iter()
+                    .filter(|&&value| value < threshold)
+                    .count();
+                missed_count += worse_count.min(neighbor_count);
+                expected_count += neighbor_count;
+            }
+        }
+        Ok(1.0 - missed_count as f32 / expected_count.max(1) as f32)
+    }
+
+    /// Returns the scores of the hits, negated if lower is better.
+    async fn search_similarities(
+        &self,
+        query: &SampledQuery,
+        effort: SearchEffort,
+        offset: usize,
+    ) -> CollectionResult<Vec<f32>> {
+        let params = self.collection.config.vectors[self.vector_name];
+        // A query is truncated to bytes before its normalization, which would leave zeros.
+        let scale = match params.is_normalized_for_scoring() {
+            true => f32::from(u8::MAX) / query.vector.iter().copied().fold(f32::EPSILON, f32::max),
+            false => 1.0,
+        };
+        let vector = query
+            .vector
+            .iter()
+            .map(|component| component * scale)
+            .collect();
+        let request = QueryRequest {
+            vector_name: self.vector_name.clone(),
+            filter: query.filter.clone(),
+            effort,
+            offset,
+            ..QueryRequest::new(
+                QueryTarget::Nearest(VectorInput::Vector(vector)),
+                self.limit,
+            )
+        };
+        let search =
+            |resolved| query_points(&self.manager.executor, resolved, vec![request.clone()]);
+        let hits = run_on_vector(self.manager, self.collection, self.vector_name, search).await?;
+        let sign = if params.distance.is_similarity() {
+            1.0
+        } else {
+            -1.0
+        };
+        Ok(Vec::from_iter(hits[0].iter().map(|hit| sign * hit.score)))
+    }
 }

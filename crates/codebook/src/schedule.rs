@@ -13,7 +13,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(60);
 const IDLE_FACTOR: u32 = 20;
 
 /// Counters whose differences estimate how many vectors have changed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct WriteCounters {
     pub vector_count: u64,
     /// Includes overwrites.

@@ -3,13 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
-    distribution::fetch_missing_codebooks, manager::CodebookManager,
-    recall::register_recall_handler, sampling::SampleVectors, training::run_trainer,
+    calibration::register_sample_handler, distribution::fetch_missing_codebooks,
+    manager::CodebookManager, recall::register_recall_handler, sampling::SampleVectors,
+    training::run_trainer,
 };
 
 pub fn start_codebook_tasks(manager: &Arc<CodebookManager>) {
     manager.reader.register_operation::<SampleVectors>();
     register_recall_handler(manager);
+    register_sample_handler(manager);
     manager
         .runtime
         .spawn_task(fetch_missing_codebooks(manager.clone()))
@@ -51,5 +53,9 @@ async fn supervise_trainers(manager: Arc<CodebookManager>) {
             .measured_recalls
             .lock()
             .retain(|collection_id, _| trainers.contains_key(collection_id));
+        (manager.executor.query_samples).retain_vectors(|collection_id, vector_name| {
+            (map.collections.get(&collection_id))
+                .is_some_and(|collection| collection.probe_budgets.contains_key(vector_name))
+        });
     }
 }

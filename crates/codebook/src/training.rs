@@ -20,6 +20,7 @@ use liveshard_storage::StoredCodebook;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    calibration::Calibration,
     manager::CodebookManager,
     recall::{RecallBaseline, refresh_recall},
     sampling::{collect_sample, compute_sampling_bytes, sample_vectors, stream_large_sample},
@@ -126,6 +127,7 @@ struct Schedules {
     drift: CheckSchedule,
     recall: CheckSchedule,
     recall_baseline: RecallBaseline,
+    calibration: Calibration,
 }
 
 impl Trainer<'_> {
@@ -225,7 +227,12 @@ impl Trainer<'_> {
                     schedules.drift.record_check(counters, start_time.elapsed());
                 }
             }
-            if !is_due && schedules.recall.is_due(counters) {
+            if !is_due && update_budget_need(manager, collection, vector_name, vector_count).await?
+            {
+                let calibration = &mut schedules.calibration;
+                (calibration.check_budgets(manager, collection, vector_name, counters)).await?;
+                is_due = calibration.is_training_due();
+            } else if !is_due && schedules.recall.is_due(counters) {
                 let result = refresh_recall(manager, collection, vector_name, vector_count).await;
                 // A failure may be due to overload, which an immediate retry would add to.
                 schedules
@@ -245,6 +252,22 @@ impl Trainer<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns whether `vector_count` vectors need a probe budget, and otherwise removes theirs.
+async fn update_budget_need(
+    manager: &CodebookManager,
+    collection: &Collection,
+    vector_name: &str,
+    vector_count: u64,
+) -> CollectionResult<bool> {
+    let has_budget = collection.probe_budgets.contains_key(vector_name);
+    let min_count = manager.options.min_budgeted_vector_count / (1 + u64::from(has_budget));
+    if has_budget && vector_count < min_count {
+        let command = collection.build_budget_command(vector_name, None);
+        manager.cluster.submit_command(command).await?;
+    }
+    Ok(vector_count >= min_count && manager.runtime.get_cluster_version() >= ClusterVersion::V4)
 }
 
 async fn has_drifted(
@@ -296,7 +319,7 @@ async fn replace_codebook(
         manager.runtime.generate_random_u64(),
     );
     // Release 0.3.0 cannot read a codebook of more than 65,535 lists, or its codes.
-    let is_split = (manager.min_split_vector_count).is_some_and(|count| vector_count >= count)
+    let is_split = vector_count >= manager.options.min_split_vector_count
         && manager.runtime.get_cluster_version() >= ClusterVersion::V4;
     if is_split {
         sample = sample.for_splitting();

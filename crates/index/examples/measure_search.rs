@@ -13,13 +13,13 @@ mod dataset;
 mod sharded_index;
 mod support;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use clap::Parser;
 use dataset::{Dataset, Distribution, generate_vectors};
 use liveshard_index::{CandidateRequest, Codebook, compute_score, train_codebook};
-use liveshard_model::{Distance, SearchEffort};
+use liveshard_model::{Distance, ProbeBudget, ProbeRound, SearchEffort};
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 use sharded_index::{ShardedIndex, find_candidates_on_nodes};
@@ -30,8 +30,9 @@ struct Options {
     /// Vectors in the `.fbin` format, to use instead of generated ones.
     #[arg(long, requires = "query_file")]
     vector_file: Option<PathBuf>,
-    #[arg(long)]
-    query_file: Option<PathBuf>,
+    /// Each file is measured separately.
+    #[arg(long, value_delimiter = ',')]
+    query_file: Vec<PathBuf>,
     #[arg(long, default_value = "clustered")]
     distribution: Distribution,
     /// Generates the queries independently of the vectors.
@@ -70,6 +71,9 @@ struct Options {
     /// In percent of the default effort.
     #[arg(long, default_value = "100", value_delimiter = ',')]
     efforts: Vec<u32>,
+    /// List counts of a probe budget. With 0, each node probes until its own best rows converge.
+    #[arg(long, default_value = "0", value_delimiter = ',')]
+    budgets: Vec<u32>,
     #[arg(long, default_value = "1", value_delimiter = ',')]
     selectivities: Vec<f64>,
     /// Filters match the neighbors of one vector instead of random vectors.
@@ -83,7 +87,7 @@ struct Options {
 #[tokio::main]
 async fn main() -> std::io::Result<()> {
     let options = Options::parse();
-    let dataset = load_dataset(&options)?;
+    let mut dataset = load_dataset(&options)?;
     if options.export {
         export_vectors(&dataset.vectors)?;
         return export_vectors(&dataset.queries);
@@ -142,26 +146,33 @@ async fn main() -> std::io::Result<()> {
     } else {
         rand::seq::SliceRandom::shuffle(&mut ids[..], &mut rand::rng());
     }
-    for selectivity in &options.selectivities {
-        let match_count = (selectivity * ids.len() as f64) as usize;
-        measure_searches(&options, &dataset, &codebook, &indexes, &ids[..match_count]);
+    for file_index in 0..options.query_file.len().max(1) {
+        if let Some(path) = options.query_file.get(file_index) {
+            println!("queries of {}", path.display());
+            let queries = read_vectors(path, options.dimension, options.query_count)?;
+            dataset.queries = Dataset::new(options.distance, queries, 0).vectors;
+        }
+        for selectivity in &options.selectivities {
+            let match_count = (selectivity * ids.len() as f64) as usize;
+            measure_searches(&options, &dataset, &codebook, &indexes, &ids[..match_count]);
+        }
     }
     Ok(())
 }
 
+fn read_vectors(path: &Path, dimension: usize, count: usize) -> std::io::Result<Vec<Vec<f32>>> {
+    Ok(std::fs::read(path)?[8..]
+        .chunks_exact(4 * dimension)
+        .take(count)
+        .map(bytemuck::pod_collect_to_vec)
+        .collect())
+}
+
 fn load_dataset(options: &Options) -> std::io::Result<Dataset> {
-    let read_vectors = |path: &PathBuf, count: usize| -> std::io::Result<Vec<Vec<f32>>> {
-        let bytes = std::fs::read(path)?;
-        Ok(bytes[8..]
-            .chunks_exact(4 * options.dimension)
-            .take(count)
-            .map(bytemuck::pod_collect_to_vec)
-            .collect())
-    };
-    let mut vectors = match (&options.vector_file, &options.query_file) {
+    let mut vectors = match (&options.vector_file, options.query_file.first()) {
         (Some(vectors), Some(queries)) => [
-            read_vectors(vectors, options.vector_count)?,
-            read_vectors(queries, options.query_count)?,
+            read_vectors(vectors, options.dimension, options.vector_count)?,
+            read_vectors(queries, options.dimension, options.query_count)?,
         ]
         .concat(),
         _ => generate_vectors(
@@ -214,16 +225,25 @@ fn measure_searches(
                 .node_counts
                 .iter()
                 .filter(|&&count| count <= shards.len());
-            for (&node_count, &effort) in
-                node_counts.flat_map(|count| std::iter::repeat(count).zip(&options.efforts))
+            let efforts = (options.efforts.iter())
+                .flat_map(|&effort| options.budgets.iter().map(move |&budget| (effort, budget)));
+            for (&node_count, (effort, list_count)) in
+                node_counts.flat_map(|count| std::iter::repeat(count).zip(efforts.clone()))
             {
+                let round = ProbeRound::First;
                 let search_query = |query: &Vec<f32>| {
+                    // A coordinator plans once for all nodes.
+                    let plan = (node_count > 1)
+                        .then(|| codebook.plan_list_count(query, 80.max(list_count as usize)));
                     let request = CandidateRequest {
                         query,
                         limit,
-                        effort: SearchEffort::Scaled(effort),
+                        effort: match list_count {
+                            0 => SearchEffort::Scaled(effort),
+                            _ => SearchEffort::Budgeted(effort, ProbeBudget { list_count, round }),
+                        },
                         margin_factor: 1.0,
-                        probe_plan: None,
+                        probe_plan: plan.as_ref(),
                         scope: None,
                     };
                     index.to_ids(&find_candidates_on_nodes(
@@ -233,7 +253,7 @@ fn measure_searches(
                 let start = get_thread_time();
                 let results: Vec<_> = dataset.queries.iter().map(search_query).collect();
                 println!(
-                    "{name} on {node_count}, {} matches, limit {limit}, effort {effort}: {} µs, {} candidates, recall {:.3}",
+                    "{name} on {node_count}, {} matches, limit {limit}, effort {effort}, budget {list_count}: {} µs, {} candidates, recall {:.3}",
                     matching_ids.len(),
                     (get_thread_time() - start).as_micros() as usize / query_count,
                     results.iter().map(Vec::len).sum::<usize>() / query_count,

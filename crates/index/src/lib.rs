@@ -33,7 +33,8 @@ pub use partitioned::PartitionedPostings;
 pub use search::{
     AbandonReason, AllowedRows, Candidate, CandidateRequest, FilteredRows, LazyFilter,
     PointIdLookup, Postings, ProbePlan, ReleasedProbePlan, ScoreEstimate, ScoreScale, SearchScope,
-    ShardPostings, compute_scan_effort, find_candidates, get_row_as_id, try_find_candidates,
+    ShardPostings, choose_next_round, compute_scan_effort, count_planned_lists, find_candidates,
+    get_row_as_id, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

@@ -258,4 +258,57 @@ pub enum SearchEffort {
     /// The client's `hnsw_ef`. The value 100 equals `Default`.
     Scaled(u32),
     Exact,
+    /// `Scaled`, in a collection that has a probe budget. Only a coordinator sets it, from cluster
+    /// version 4.
+    Budgeted(u32, ProbeBudget),
+}
+
+impl SearchEffort {
+    /// Returns the effort in percent of the default. An exact search has 100.
+    pub fn get_percent(self) -> u32 {
+        match self {
+            Self::Scaled(percent) | Self::Budgeted(percent, _) => percent,
+            Self::Default | Self::Exact => 100,
+        }
+    }
+
+    /// Returns `None` unless the effort is `Budgeted`.
+    pub fn get_budget(self) -> Option<ProbeBudget> {
+        match self {
+            Self::Budgeted(_, budget) => Some(budget),
+            _ => None,
+        }
+    }
+
+    pub fn get_round(self) -> Option<ProbeRound> {
+        Some(self.get_budget()?.round)
+    }
+
+    /// Changes only an effort that is `Budgeted`.
+    pub fn set_round(&mut self, round: ProbeRound) {
+        if let Self::Budgeted(_, budget) = self {
+            budget.round = round;
+        }
+    }
+}
+
+/// How deep all shards probe for one query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeBudget {
+    /// The lists of an unfiltered search for 10 results at the default effort.
+    pub list_count: u32,
+    pub round: ProbeRound,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ProbeRound {
+    /// The budget itself. The coordinator decides from the merged candidates whether a round follows.
+    First,
+    /// The larger budget of a hard query.
+    Second,
+    /// For a query that the centroids do not describe: each group probes until its own best rows
+    /// converge, up to a limit.
+    Converging,
+    /// The first round, and those that the candidates of the searched shards then require.
+    All,
 }

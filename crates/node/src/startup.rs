@@ -8,7 +8,7 @@ use liveshard_backup::{BackupOptions, Repository};
 use liveshard_cluster::{
     Cluster, ClusterOptions, InitReceiver, check_data_directory, join_cluster,
 };
-use liveshard_codebook::{CodebookManager, start_codebook_tasks};
+use liveshard_codebook::{CodebookManager, CodebookOptions, start_codebook_tasks};
 use liveshard_model::{Error, Result};
 use liveshard_read::{QueryExecutor, ShardReader, register_delegate_handler};
 use liveshard_replication::{
@@ -43,11 +43,7 @@ pub struct NodeOptions {
     pub replication: ReplicationOptions,
     pub storage: StorageOptions,
     pub wal: WalOptions,
-    /// The collection size from which a codebook is trained in two levels, with up to a million lists.
-    /// At 2 billion points, that takes two thirds off the median time of an unfiltered search. It is
-    /// off because mean times rise, up to sixfold with a filter. Set it to 100 million once the stopping rule
-    /// of a search suits such codebooks. See `journal/not-shipped/million-lists.md`.
-    pub min_split_vector_count: Option<u64>,
+    pub codebooks: CodebookOptions,
     /// The period in which each file is verified once. Zero disables the scrub.
     pub scrub_interval: Duration,
     /// Whether a node with a corrupt WAL rejoins even if a group has no majority without it.
@@ -72,7 +68,7 @@ impl NodeOptions {
             cluster,
             storage: StorageOptions::default(),
             wal: WalOptions::default(),
-            min_split_vector_count: None,
+            codebooks: CodebookOptions::default(),
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             rejoins_if_wal_is_corrupt: false,
             salvages_corrupt_wal: false,
@@ -201,7 +197,7 @@ pub(crate) async fn start_components(
         reconciler.clone(),
         reader.clone(),
         executor.clone(),
-        options.min_split_vector_count,
+        options.codebooks,
     );
     let snapshot_server = SnapshotServer::new(
         runtime.clone(),

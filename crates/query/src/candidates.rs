@@ -235,7 +235,9 @@ fn estimate_lazy_cost_ns(selection: &Selection, limit: usize) -> f64 {
 fn estimate_relative_work(effort: SearchEffort, limit: usize) -> f64 {
     let effort_factor = match effort {
         SearchEffort::Default => 1.0,
-        SearchEffort::Scaled(percent) => f64::from(percent) / 100.0,
+        SearchEffort::Scaled(percent) | SearchEffort::Budgeted(percent, _) => {
+            f64::from(percent) / 100.0
+        }
         SearchEffort::Exact => 0.0,
     };
     effort_factor * (0.75 + limit as f64 / 40.0)

@@ -265,7 +265,9 @@ impl ExampleRequest {
     /// The number of candidates in each round, up to `max_count`.
     fn iterate_candidate_counts(&self, max_count: usize) -> impl Iterator<Item = usize> + use<> {
         let extra_count = match self.effort {
-            SearchEffort::Scaled(percent) => EXTRA_CANDIDATE_COUNT * percent.max(1) as usize / 100,
+            SearchEffort::Scaled(percent) | SearchEffort::Budgeted(percent, _) => {
+                EXTRA_CANDIDATE_COUNT * percent.max(1) as usize / 100
+            }
             SearchEffort::Default | SearchEffort::Exact => EXTRA_CANDIDATE_COUNT,
         };
         itertools::iterate(self.limit + extra_count, |count| {

@@ -16,6 +16,7 @@ mod plan_lengths;
 mod prefetch;
 mod queries;
 mod query_executor;
+mod query_samples;
 mod remote_part;
 mod repeated_search;
 mod request_memory;
@@ -40,6 +41,7 @@ pub use name_confirmation::{refresh_collection, resolve_confirmed_collection, ru
 pub use operations::{CollectStatistics, FindIds, FindVersions, ReadOperation};
 pub use queries::query_points;
 pub use query_executor::QueryExecutor;
+pub use query_samples::SampledQuery;
 pub use request_memory::release_memory_above;
 pub use requests::{count_facets, count_points, read_statistics, retrieve_points, scroll_points};
 pub use shard_reader::ShardReader;

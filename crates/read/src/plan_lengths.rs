@@ -3,15 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use liveshard_model::{ContentHash, SearchEffort};
+use liveshard_model::{ContentHash, ProbeRound};
 use liveshard_query::{PlanUsage, SearchRequest};
 use parking_lot::Mutex;
 
 /// A level is the binary logarithm of a list count. Levels below `FIRST_LEVEL` plan no list.
 const MIN_LEVEL: f32 = 2.0;
 const FIRST_LEVEL: f32 = 3.0;
-/// About 2,500 lists, which take 16 kB.
-const MAX_LEVEL: f32 = 11.3;
+const MAX_LEVEL: f32 = (MAX_PLANNED_LIST_COUNT as u32).ilog2() as f32;
+
+/// These take 56 kB. Sending a list costs far less CPU time than ranking it in each group.
+pub(crate) const MAX_PLANNED_LIST_COUNT: usize = 8192;
 
 /// The costs of doubling a plan, as fractions of ranking its lists again: for the coordinator, and
 /// for sending them to one group. The level settles where the mean shortfall count equals their sum.
@@ -32,6 +34,8 @@ pub(crate) struct SearchClass {
     match_count: Option<u32>,
     depth: Option<u32>,
     effort_percent: Option<u32>,
+    /// Its list count is exact.
+    budget: Option<(u32, ProbeRound)>,
 }
 
 impl SearchClass {
@@ -46,10 +50,8 @@ impl SearchClass {
             has_filter: !request.filter.is_empty(),
             match_count: match_count.map(|count| (count as u64).max(1).ilog2()),
             depth: request.scope.and_then(|scope| scope.limit.checked_ilog2()),
-            effort_percent: match request.effort {
-                SearchEffort::Scaled(percent) => percent.checked_ilog2(),
-                SearchEffort::Default | SearchEffort::Exact => None,
-            },
+            effort_percent: request.effort.get_percent().checked_ilog2(),
+            budget: (request.effort.get_budget()).map(|budget| (budget.list_count, budget.round)),
         }
     }
 }
@@ -91,6 +93,7 @@ mod tests {
             match_count: None,
             depth: None,
             effort_percent: None,
+            budget: None,
         };
         let lengths = PlanLengths::default();
         for needed_count in needed_counts {

@@ -7,8 +7,9 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
-    delegate_choice::SearchHistory, plan_lengths::PlanLengths, repeated_search::RepeatedSearch,
-    search::Search, search_phases::SearchPhase, shard_reader::ShardReader,
+    delegate_choice::SearchHistory, plan_lengths::PlanLengths, query_samples::QuerySamples,
+    repeated_search::RepeatedSearch, search::Search, search_phases::SearchPhase,
+    shard_reader::ShardReader,
 };
 
 /// A delegate declines searches beyond this count. After a step in the load, all nodes underestimate
@@ -23,6 +24,7 @@ pub struct QueryExecutor {
     pub(crate) search_history: Mutex<SearchHistory>,
     /// One permit for each search that this node coordinates for another node.
     pub(crate) delegate_permits: Semaphore,
+    pub query_samples: QuerySamples,
 }
 
 impl QueryExecutor {
@@ -37,6 +39,7 @@ impl QueryExecutor {
             plan_lengths: PlanLengths::default(),
             search_history: Mutex::default(),
             delegate_permits: Semaphore::new(MAX_DELEGATED_SEARCH_COUNT),
+            query_samples: QuerySamples::default(),
         })
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     query_executor::QueryExecutor,
     repeated_search::search_all_shards,
     search_phases::search_in_phases,
-    search_planning::{has_phases, plan_page},
+    search_planning::{apply_probe_budget, has_phases, plan_page},
 };
 
 /// Returns the best `limit` hits of each of `requests`. `search_counts` divides them into pages. The
@@ -24,7 +24,8 @@ pub(crate) async fn coordinate_searches(
     let (mut requests, mut pages_have_phases) = (requests.into_iter(), Vec::new());
     let mut classes = Vec::new();
     for &search_count in search_counts {
-        let page = Vec::from_iter(requests.by_ref().take(search_count));
+        let mut page = Vec::from_iter(requests.by_ref().take(search_count));
+        apply_probe_budget(executor, collection, &mut page);
         let page_has_phases = has_phases(executor, collection, &page[0]);
         pages_have_phases.push(page_has_phases);
         if page_has_phases {

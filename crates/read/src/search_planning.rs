@@ -1,9 +1,9 @@
 //! Decides which searches run in phases, and does their work that is the same for all shards.
 
-use liveshard_index::ScoreScale;
+use liveshard_index::{ScoreScale, count_planned_lists};
 use liveshard_model::{
-    ClusterVersion, Condition, Distance, FieldType, Filter, PayloadSchema, Predicate, Result,
-    SearchEffort,
+    ClusterVersion, Condition, Distance, FieldType, Filter, PayloadSchema, Predicate, ProbeBudget,
+    ProbeRound, Result, SearchEffort,
 };
 use liveshard_query::{
     CodebookPlan, PageMerge, SearchRequest, estimate_match_count, round_query_vector,
@@ -13,7 +13,9 @@ use liveshard_runtime::request_scope::announce_cost;
 use liveshard_shard_map::Collection;
 
 use crate::{
-    plan_lengths::SearchClass, query_executor::QueryExecutor, shard_groups::has_several_groups,
+    plan_lengths::{MAX_PLANNED_LIST_COUNT, SearchClass},
+    query_executor::QueryExecutor,
+    shard_groups::has_several_groups,
 };
 
 /// Up to this many nodes read their likely hits in the first phase, which saves a round trip.
@@ -21,6 +23,29 @@ const MAX_SINGLE_PHASE_NODE_COUNT: usize = 4;
 
 /// The approximate cost of one probe plan.
 const PLANNING_COST_NS: f64 = 100_000.0;
+
+/// Gives the searches of one page the published probe budget of `collection`, and samples them.
+pub(crate) fn apply_probe_budget(
+    executor: &QueryExecutor,
+    collection: &Collection,
+    requests: &mut [SearchRequest],
+) {
+    let request = &requests[0];
+    let list_count = collection.find_probe_list_count(&request.vector_name, &request.filter);
+    let (SearchEffort::Default | SearchEffort::Scaled(_), Some(list_count)) =
+        (request.effort, list_count)
+    else {
+        return;
+    };
+    let (percent, round) = (request.effort.get_percent(), ProbeRound::All);
+    // Calibration repeats each sampled search, which must therefore read no payloads.
+    if percent == 100 && is_indexed(&request.filter, &collection.config.payload_schema) {
+        (executor.query_samples).record_search(&executor.reader.runtime, collection.id, request);
+    }
+    for request in requests {
+        request.effort = SearchEffort::Budgeted(percent, ProbeBudget { list_count, round });
+    }
+}
 
 /// Whether the index's estimates can select the hits of `request` among several groups. The two kinds
 /// of search may find different hits, so this depends on neither the coordinator nor the page.
@@ -91,8 +116,20 @@ async fn plan_probes(
         match_count = Some(estimate_match_count(&reader.runtime, view, &request.filter).await?);
     }
     let class = SearchClass::new(stored.get_hash(), request, match_count);
-    let list_count = executor.plan_lengths.get_list_count(class);
-    let plan = codebook.plan_list_count(&request.vector, list_count);
+    let mut list_count = executor.plan_lengths.get_list_count(class);
+    // Only the groups know the selectivity of a filter, and whether they scan all its matches.
+    if let SearchEffort::Budgeted(percent, budget) = request.effort
+        && request.filter.is_empty()
+        && budget.round == ProbeRound::All
+    {
+        let base_count = budget.list_count as f32 * (percent as f32 / 100.0);
+        let depth = request.scope.map_or(request.limit, |scope| scope.limit);
+        list_count = count_planned_lists(base_count, depth, 1.0).min(MAX_PLANNED_LIST_COUNT);
+    }
+    let mut plan = codebook.plan_list_count(&request.vector, list_count);
+    if request.effort.get_round().is_some() {
+        plan.truncate_lists(list_count);
+    }
     Ok(Some(((stored.get_hash(), plan).into(), class)))
 }
 

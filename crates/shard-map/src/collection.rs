@@ -7,12 +7,12 @@ use std::{
 };
 
 use liveshard_model::{
-    CollectionConfig, CollectionId, ContentHash, GlobalShardId, MapVersion, NodeId, PointId,
-    ReplicaId, ShardId, ShardSchema, VectorName, VectorSchema,
+    CollectionConfig, CollectionId, ContentHash, Filter, GlobalShardId, MapVersion, NodeId,
+    PointId, ReplicaId, ShardId, ShardSchema, VectorName, VectorSchema,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Transfer, transfer::chain_members};
+use crate::{ProbeBudgets, Transfer, transfer::chain_members};
 
 pub const MAX_REPLICATION_FACTOR: u32 = 128;
 pub const MAX_SHARD_COUNT: u32 = 4096;
@@ -29,6 +29,8 @@ pub struct Collection {
     pub codebooks: BTreeMap<VectorName, CodebookInfo>,
     /// Since cluster version 4. Absent until the first addition or removal of a vector name.
     pub vector_changes: Option<VectorChanges>,
+    /// Since cluster version 4. Only the vector names of large collections have one.
+    pub probe_budgets: BTreeMap<VectorName, ProbeBudgets>,
 }
 
 /// It is stored by name.
@@ -69,6 +71,13 @@ impl Collection {
         Some(schema.map_or(MapVersion::default(), |schema| {
             schema.get_added_version(vector_name)
         }))
+    }
+
+    /// Returns the `ProbeBudget::list_count` of a search, or `None` if `vector_name` has no budget.
+    pub fn find_probe_list_count(&self, vector_name: &str, filter: &Filter) -> Option<u32> {
+        let budgets = self.probe_budgets.get(vector_name)?;
+        let codebook = self.codebooks.get(vector_name)?;
+        Some(budgets.compute_list_count(codebook.trained_vector_count, filter))
     }
 
     pub fn get_shard(&self, shard_id: ShardId) -> Option<&Arc<Shard>> {

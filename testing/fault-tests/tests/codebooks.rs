@@ -406,7 +406,7 @@ fn large_collection_is_trained_in_two_levels_only_at_cluster_version_4() {
         run_simulation(1, async |simulation| {
             let cluster = TestCluster::start_with_options(&simulation, 3, move |options| {
                 options.cluster.max_cluster_version = version;
-                options.min_split_vector_count = Some(0);
+                options.codebooks.min_split_vector_count = 0;
             });
             let cluster = create_collection(cluster.await, Distance::Cosine).await;
             let reads = Vec::from_iter((cluster.list_hosts().iter()).map(|host| {

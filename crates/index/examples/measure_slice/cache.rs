@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
 
 pub struct Cache {
     pub directory: Option<PathBuf>,
@@ -34,6 +35,21 @@ impl Cache {
             std::fs::write(path, &content)?;
         }
         Ok(content)
+    }
+
+    /// Like `load_content`, for a serializable value.
+    pub async fn load_value<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        create_value: impl FnOnce() -> T,
+    ) -> Result<T, Box<dyn std::error::Error>> {
+        let create_content = async || {
+            let content = postcard::to_stdvec(&create_value());
+            content.expect("the value is serializable").into()
+        };
+        Ok(postcard::from_bytes(
+            &self.load_content(name, create_content).await?,
+        )?)
     }
 }
 

@@ -3,21 +3,23 @@
 use std::ops::Range;
 
 use liveshard_model::{Distance, VectorParams};
-use ndarray::ArrayView2;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::dataset::ClusterGenerator;
-use crate::support::{map_in_parallel, split_range};
 
 /// The codes and centroids have the size of those of 1536-dimensional vectors after their projection.
 pub const PARAMS: VectorParams = VectorParams::from_dense(384, Distance::Cosine);
 
 /// A filter matches the points whose value, from 0 to 999, is below its bound.
 pub const FILTER_BOUNDS: [u16; 5] = [1000, 350, 60, 10, 1];
+const SELECTIVE_BOUND: u16 = FILTER_BOUNDS[3];
 
-/// For each filter, the score and id of a query's nearest point.
-pub type Neighbors = [(f32, usize); FILTER_BOUNDS.len()];
+/// The points of other shards have ids by which a search can enumerate the likely neighbors. Those with
+/// a value below `SELECTIVE_BOUND` start at the first id, and the others are ordered by cluster.
+const FIRST_SELECTIVE_ID: usize = 1 << 48;
+const FIRST_CLUSTER_ID: usize = 2 << 48;
+const IDS_PER_CLUSTER: usize = 1 << 32;
 
 pub struct Collection(ClusterGenerator);
 
@@ -28,7 +30,11 @@ impl Collection {
     }
 
     pub fn generate_vector(&self, id: usize) -> Vec<f32> {
-        self.0.generate_vector(&mut create_random(2, id))
+        let random = &mut create_random(2, id);
+        match id.checked_sub(FIRST_CLUSTER_ID) {
+            Some(offset) => self.0.generate_member(offset / IDS_PER_CLUSTER, random),
+            None => self.0.generate_vector(random),
+        }
     }
 
     /// Returns the concatenated vectors.
@@ -36,58 +42,36 @@ impl Collection {
         Vec::from_iter(ids.map(|id| self.generate_vector(id))).concat()
     }
 
-    /// Searches `ids` exactly. `queries` are concatenated.
-    pub fn find_neighbors(&self, queries: &[f32], ids: Range<usize>) -> Vec<Neighbors> {
-        let queries = to_matrix(queries);
-        let parts = map_in_parallel(ids.len(), |part| {
-            let mut neighbors = vec![[(f32::MIN, 0); _]; queries.nrows()];
-            for block in split_range(ids.start + part.start..ids.start + part.end, 256) {
-                let scores = to_matrix(&self.generate_vectors(block.clone())).dot(&queries.t());
-                for (id, scores) in block.zip(scores.rows()) {
-                    let value = generate_filter_value(id);
-                    let match_count = FILTER_BOUNDS.partition_point(|&bound| value < bound);
-                    for (best, &score) in neighbors.iter_mut().zip(scores) {
-                        let best: &mut Neighbors = best;
-                        for best in best[..match_count].iter_mut().filter(|best| score > best.0) {
-                            *best = (score, id);
-                        }
-                    }
-                }
-            }
-            vec![neighbors]
-        });
-        merge_neighbors(parts)
+    /// Independent of the vector.
+    pub fn generate_filter_value(&self, id: usize) -> u16 {
+        create_random(3, id).random_range(match id {
+            FIRST_CLUSTER_ID.. => SELECTIVE_BOUND..FILTER_BOUNDS[0],
+            FIRST_SELECTIVE_ID.. => 0..SELECTIVE_BOUND,
+            _ => 0..FILTER_BOUNDS[0],
+        })
     }
-}
 
-/// Combines the results of `Collection::find_neighbors` for several ranges of ids.
-pub fn merge_neighbors(parts: Vec<Vec<Neighbors>>) -> Vec<Neighbors> {
-    let merge_parts = |mut merged: Vec<Neighbors>, part: Vec<Neighbors>| {
-        for (best, other) in merged.iter_mut().flatten().zip(part.into_iter().flatten()) {
-            if other.0 > best.0 {
-                *best = other;
-            }
-        }
-        merged
-    };
-    parts.into_iter().reduce(merge_parts).unwrap_or_default()
-}
+    /// `id` must not be that of a point of another shard.
+    pub fn find_cluster(&self, id: usize) -> usize {
+        self.0.choose_cluster(&mut create_random(2, id))
+    }
 
-/// Independent of the vector.
-pub fn generate_filter_value(id: usize) -> u16 {
-    create_random(3, id).random_range(0..FILTER_BOUNDS[0])
+    /// The other shards have `remote_count` points.
+    pub fn list_selective_ids(remote_count: usize) -> Range<usize> {
+        let count = remote_count * usize::from(SELECTIVE_BOUND) / usize::from(FILTER_BOUNDS[0]);
+        FIRST_SELECTIVE_ID..FIRST_SELECTIVE_ID + count
+    }
+
+    /// Returns the points of `cluster` in the other shards, except those of `list_selective_ids`.
+    pub fn list_cluster_ids(&self, cluster: usize, remote_count: usize) -> Range<usize> {
+        let point_count = remote_count - Self::list_selective_ids(remote_count).len();
+        let first_id = FIRST_CLUSTER_ID + cluster * IDS_PER_CLUSTER;
+        first_id..first_id + (point_count as f64 * self.0.compute_cluster_share(cluster)) as usize
+    }
 }
 
 fn create_random(seed: u64, id: usize) -> ChaCha8Rng {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(id as u64);
     random
-}
-
-fn to_matrix(vectors: &[f32]) -> ArrayView2<'_, f32> {
-    ArrayView2::from_shape(
-        (vectors.len() / PARAMS.dimension, PARAMS.dimension),
-        vectors,
-    )
-    .expect("the vectors are concatenated")
 }

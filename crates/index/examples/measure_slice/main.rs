@@ -13,25 +13,27 @@ mod collection;
 #[expect(dead_code, reason = "this example stores no vectors")]
 #[path = "../../tests/index/dataset.rs"]
 mod dataset;
+mod neighbors;
 mod searches;
 #[expect(dead_code, reason = "this example exports no vectors")]
 #[path = "../support/mod.rs"]
 mod support;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use cache::Cache;
 use clap::Parser;
-use collection::{Collection, PARAMS, merge_neighbors};
+use collection::{Collection, PARAMS};
 use futures::StreamExt;
 use liveshard_index::{
     Codebook, JobRunner, PostingSegment, TrainingSample, train_codebook, train_split_codebook,
 };
 use liveshard_rows::Row;
-use searches::Slice;
+use neighbors::{find_neighbors, find_remote_neighbors, merge_neighbors};
+use searches::{Query, Shard, Slice};
 use support::{TokioRunner, map_in_parallel, split_range};
 
 /// The default of `StorageOptions::max_segment_rows`.
@@ -54,9 +56,9 @@ pub struct Options {
     /// Omits the filters that match a larger fraction of the points.
     #[arg(long, default_value_t = 1.0)]
     max_selectivity: f32,
-    /// In percent of the default effort.
-    #[arg(long, default_value = "100", value_delimiter = ',')]
-    efforts: Vec<u32>,
+    /// List counts of a probe budget. With 0, the slice probes until its own best rows converge.
+    #[arg(long, default_value = "0,100,200,400", value_delimiter = ',')]
+    budgets: Vec<u32>,
     /// Timed passes over the queries. Each prints one row.
     #[arg(long, default_value_t = 3)]
     repetitions: usize,
@@ -99,12 +101,12 @@ async fn train_on_ids(
 fn build_segment(
     collection: &Collection,
     codebook: &Codebook,
-    ids: Range<usize>,
+    ids: &[usize],
     first_row: usize,
 ) -> PostingSegment {
     let vectors = map_in_parallel(ids.len(), |offsets| {
         offsets
-            .map(|offset| codebook.encode_vector(&collection.generate_vector(ids.start + offset)))
+            .map(|offset| codebook.encode_vector(&collection.generate_vector(ids[offset])))
             .collect()
     });
     PostingSegment::from_vectors((first_row as Row..).zip(&vectors))
@@ -139,33 +141,54 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut segments = Vec::new();
         for ids in split_range(first_id..first_id + shard_row_count, SEGMENT_ROW_COUNT) {
             let build = async || {
-                let segment =
-                    build_segment(&collection, &codebook, ids.clone(), ids.start - first_id);
+                let segment = build_segment(
+                    &collection,
+                    &codebook,
+                    &Vec::from_iter(ids.clone()),
+                    ids.start - first_id,
+                );
                 segment.as_bytes().clone()
             };
             let name = format!("{method}-postings-{first_id}-{ids:?}");
             segments.push(PostingSegment::from_bytes(
                 cache.load_content(&name, build).await?,
             )?);
-            let search = async || {
-                let neighbors = collection.find_neighbors(&queries, ids.clone());
-                postcard::to_stdvec(&neighbors)
-                    .expect("numbers are serializable")
-                    .into()
-            };
-            let content = cache
-                .load_content(&format!("neighbors-{ids:?}"), search)
-                .await?;
-            neighbors.push(postcard::from_bytes(&content)?);
+            let search = || find_neighbors(&collection, &queries, ids.clone());
+            neighbors.push(cache.load_value(&format!("best-{ids:?}"), search).await?);
         }
-        shards.push(segments);
+        let ids = Vec::from_iter(first_id..first_id + shard_row_count);
+        shards.push(Shard::new(&collection, segments, ids));
     }
-    let slice = Slice::new(codebook, shards, shard_row_count, options.shard_count);
-    let queries = Vec::from_iter(
-        queries
-            .chunks(PARAMS.dimension)
-            .zip(merge_neighbors(neighbors)),
+    let slice_neighbors = merge_neighbors(neighbors);
+    let mut global_neighbors = slice_neighbors.clone();
+    let remote_count = (options.shard_count - options.local_shard_count) * shard_row_count;
+    if remote_count > 0 {
+        let search = || find_remote_neighbors(&collection, query_ids.clone(), remote_count);
+        let name = format!("remote-best-{remote_count}");
+        let remote_neighbors = cache.load_value(&name, search).await?;
+        let ids = remote_neighbors
+            .iter()
+            .flatten()
+            .flatten()
+            .map(|&(_, id)| id);
+        let ids = Vec::from_iter(BTreeSet::from_iter(ids));
+        let segment = build_segment(&collection, &codebook, &ids, 0);
+        shards.push(Shard::new(&collection, vec![segment], ids));
+        global_neighbors = merge_neighbors(vec![global_neighbors, remote_neighbors]);
+    }
+    let neighbors = slice_neighbors.into_iter().zip(global_neighbors);
+    let queries = (queries.chunks(PARAMS.dimension).zip(neighbors)).map(
+        |(vector, (slice_neighbors, global_neighbors))| Query {
+            vector,
+            slice_neighbors,
+            global_neighbors,
+        },
     );
-    slice.print_measurements(&queries, &options);
+    let slice = Slice {
+        codebook,
+        shards,
+        options: &options,
+    };
+    slice.print_measurements(&Vec::from_iter(queries));
     Ok(())
 }

@@ -16,7 +16,7 @@ mod sources;
 
 use std::borrow::Cow;
 
-use liveshard_model::{Distance, PointId, SearchEffort};
+use liveshard_model::{Distance, PointId, ProbeRound, SearchEffort};
 use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,8 @@ pub use effort::Effort;
 use plan::ListRanking;
 pub use plan::{ProbePlan, ReleasedProbePlan};
 use pool::Pool;
-pub use probe::compute_scan_effort;
 use probe::{ProbeOutcome, Prober};
+pub use probe::{choose_next_round, compute_scan_effort, count_planned_lists};
 use scanner::Scanner;
 
 /// Widens the calibrated error bounds, for the kinds of query that calibration averages out. A
@@ -107,6 +107,9 @@ pub struct ScoreEstimate {
     deviation: f32,
     /// The half-width of the interval with which the search chose its candidates.
     margin: f32,
+    /// See `choose_next_round`.
+    is_late: bool,
+    is_distant: bool,
 }
 
 impl ScoreEstimate {
@@ -229,10 +232,7 @@ pub fn search_postings(
     if request.limit == 0 {
         return Ok(Vec::new());
     }
-    let effort_percent = match request.effort {
-        SearchEffort::Scaled(percent) => percent,
-        SearchEffort::Default | SearchEffort::Exact => 100,
-    };
+    let effort_percent = request.effort.get_percent();
     let plan = (request.probe_plan).map_or_else(
         || Cow::Owned(codebook.plan_query(request.query)),
         Cow::Borrowed,
@@ -274,28 +274,78 @@ pub fn search_postings(
         );
         Scanner::new(codebook, &query, &sources, pool, filter)
     };
-    let mut scanner = create_scanner(effort);
+    let mut hard_effort = effort;
+    if has_wide_bounds {
+        hard_effort.confidence *= SCAN_CONFIDENCE_FACTOR;
+    }
+    // The narrow bounds have dropped rows, so each further attempt starts with an empty pool.
+    let create_hard_scanner = || {
+        let mut scanner = create_scanner(hard_effort);
+        scanner.pool.is_refined = sources.match_count > MAX_UNREFINED_MATCH_COUNT
+            && codebook.get_layout().get_refinement_plane_count() > 0;
+        scanner
+    };
+    let scan_all_codes = || {
+        let mut scanner = create_hard_scanner();
+        scanner.scan_allowed_rows();
+        Ok(scanner.select_candidates())
+    };
     let mut ranking = ListRanking::new(codebook, &query, &plan);
-    let prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns);
     let find_own_list =
         || (plan.own_list).unwrap_or_else(|| codebook.find_own_list(request.query, &query));
     let effort_factor = request.margin_factor * effort_percent as f32 / 100.0;
-    let mut outcome = prober.probe_lists(find_own_list, effort_factor, row_share)?;
-    if has_wide_bounds {
-        effort.confidence *= SCAN_CONFIDENCE_FACTOR;
-    }
-    // The narrow bounds have dropped rows, so each further attempt starts with an empty pool.
-    while outcome != ProbeOutcome::Complete {
-        drop(scanner);
-        scanner = create_scanner(effort);
-        scanner.pool.is_refined = sources.match_count > MAX_UNREFINED_MATCH_COUNT
-            && codebook.get_layout().get_refinement_plane_count() > 0;
-        let ProbeOutcome::HardQuery { code_budget } = outcome else {
-            scanner.scan_allowed_rows();
-            break;
+
+    let mut budget = request.effort.get_budget();
+    let runs_all_rounds = request.effort.get_round() == Some(ProbeRound::All);
+    while let Some(budget) = budget
+        .as_mut()
+        .filter(|budget| budget.round != ProbeRound::Converging)
+    {
+        let mut scanner = match budget.round {
+            ProbeRound::Second => create_hard_scanner(),
+            _ => create_scanner(effort),
         };
-        outcome = Prober::new(&mut scanner, &mut ranking, max_cost_ns)
-            .probe_hard_query(find_own_list, code_budget)?;
+        let outcome = Prober::new(&mut scanner, &mut ranking, max_cost_ns).probe_planned_lists(
+            find_own_list,
+            *budget,
+            effort_factor,
+            merged_limit,
+            row_share,
+        )?;
+        if outcome != ProbeOutcome::Complete {
+            drop(scanner);
+            return scan_all_codes();
+        }
+        let candidates = scanner.select_candidates();
+        let estimates = candidates.iter().filter_map(|&(_, estimate)| estimate);
+        match runs_all_rounds.then(|| choose_next_round(budget.round, estimates, request.limit)) {
+            Some(Some(round)) => budget.round = round,
+            _ => return Ok(candidates),
+        }
+    }
+    let limit_probes = |prober: &mut Prober| {
+        if let Some(budget) = budget {
+            prober.limit_probes(
+                effort_factor * budget.list_count as f32,
+                merged_limit,
+                row_share,
+            );
+        }
+    };
+    let mut scanner = create_scanner(effort);
+    let mut prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns);
+    limit_probes(&mut prober);
+    let mut outcome = prober.probe_lists(find_own_list, effort_factor, row_share)?;
+    if let ProbeOutcome::HardQuery { code_budget } = outcome {
+        drop(scanner);
+        scanner = create_hard_scanner();
+        let mut prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns);
+        limit_probes(&mut prober);
+        outcome = prober.probe_hard_query(find_own_list, code_budget)?;
+    }
+    if outcome != ProbeOutcome::Complete {
+        drop(scanner);
+        return scan_all_codes();
     }
     Ok(scanner.select_candidates())
 }

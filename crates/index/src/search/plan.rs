@@ -38,6 +38,11 @@ pub struct ProbePlan {
 }
 
 impl ProbePlan {
+    /// Removes the lists with which the last batch of the ranking exceeded `list_count`.
+    pub fn truncate_lists(&mut self, list_count: usize) {
+        self.lists.truncate(list_count);
+    }
+
     /// Returns how many searches have needed more lists than the plan has, since the previous call.
     pub fn take_shortfall_count(&self) -> u32 {
         self.shortfall_count.swap(0, Relaxed)

@@ -3,6 +3,7 @@
 mod copies;
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 
 use liveshard_rows::{Row, retain_branchless};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -112,6 +113,10 @@ pub struct Pool<'a> {
     pub sample_threshold: f32,
     /// The lower of the two thresholds. A row whose upper bound is below it is rejected.
     pub min_upper_bound: f32,
+    /// The probes with the second half of the codes of a planned search. Otherwise empty.
+    pub late_probes: Range<usize>,
+    /// Whether a planned search has found that the centroids do not describe the query.
+    pub is_distant: bool,
     /// The length after the last `prune_estimates`.
     pruned_len: usize,
     /// The rows that `remove_surplus_copies` removed. Their other entries must not add them again.
@@ -152,6 +157,8 @@ impl<'a> Pool<'a> {
             bound_threshold: f32::NEG_INFINITY,
             sample_threshold: f32::NEG_INFINITY,
             min_upper_bound: f32::NEG_INFINITY,
+            late_probes: 0..0,
+            is_distant: false,
             pruned_len: 0,
             surplus_rows: FxHashSet::default(),
             indexes: FxHashMap::with_capacity_and_hasher(448, Default::default()),
@@ -214,6 +221,11 @@ impl<'a> Pool<'a> {
         });
         self.pruned_len = estimates.len();
         self.estimates = estimates;
+    }
+
+    pub fn has_limit_rows(&mut self) -> bool {
+        self.prune_estimates();
+        self.estimates.len() >= self.limit
     }
 
     fn merge_rows(&mut self) {

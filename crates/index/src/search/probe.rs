@@ -1,6 +1,7 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
 mod budget;
+mod planned;
 
 use liveshard_model::SearchEffort;
 
@@ -12,6 +13,7 @@ use super::runs::RunReader;
 use super::scanner::Scanner;
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
+pub use planned::{choose_next_round, count_planned_lists};
 
 const MIN_PROBE_COUNT: usize = 8;
 
@@ -54,6 +56,11 @@ const MAX_RANDOM_COSINE_LEAD: f32 = 2.6;
 
 /// The cost of reaching one match in a scan, in addition to `estimate_entry_ns`.
 const SCANNED_ROW_NS: f32 = 7.0;
+
+/// The cost of the first match of each list in a scan, in a collection that exceeds the CPU caches.
+fn estimate_scanned_list_ns(list_count: f32) -> f32 {
+    40.0 + list_count / 8000.0
+}
 
 fn estimate_entry_ns(dimension: usize) -> f32 {
     1.0 + dimension as f32 / 128.0
@@ -101,6 +108,10 @@ pub struct Prober<'a, 'b> {
     run_reader: RunReader,
     centroid_range: CentroidRange<'a>,
     max_cost_ns: u64,
+    /// Whether the search has a probe budget.
+    is_planned: bool,
+    /// At most the list count.
+    max_probe_count: usize,
 }
 
 impl<'a, 'b> Prober<'a, 'b> {
@@ -111,11 +122,13 @@ impl<'a, 'b> Prober<'a, 'b> {
     ) -> Self {
         Self {
             centroid_range: CentroidRange::new(scanner.codebook, scanner.query),
+            max_probe_count: scanner.codebook.get_list_count(),
             run_reader: RunReader::new(scanner),
             scanner,
             ranking,
             ranked_count: 0,
             max_cost_ns,
+            is_planned: false,
         }
     }
 
@@ -126,15 +139,14 @@ impl<'a, 'b> Prober<'a, 'b> {
         effort_factor: f32,
         row_share: f32,
     ) -> Result<ProbeOutcome, AbandonReason> {
-        // Each multiple of the default effort adds one budget that needs no reason to be spent.
-        let scan_factor = self.estimate_scan_ns() / (row_share * FULL_SCAN_BUDGET_NS);
-        if scan_factor <= effort_factor - 1.0 || self.scanner.pool.effort.requires_scan {
+        if self.is_scan_requested(effort_factor, row_share) {
             return self.require_scan();
         }
         let code_budget = self.compute_code_budget(effort_factor);
         let is_converged = self.probe_until_converged(code_budget)?;
         if is_converged {
-            let unfiltered_factor = scan_factor / self.scanner.sources.get_selectivity();
+            let unfiltered_factor =
+                self.compute_scan_factor(row_share) / self.scanner.sources.get_selectivity();
             if unfiltered_factor <= effort_factor && self.may_miss_isolated_match() {
                 return self.require_scan();
             }
@@ -147,7 +159,8 @@ impl<'a, 'b> Prober<'a, 'b> {
             let probe_count = effort_factor * factor * self.scanner.probe_table.probes.len() as f32;
             return self.probe_within_budget(probe_count as usize, code_budget);
         }
-        if self.scanner.sources.match_count as f32 <= code_budget {
+        let max_code_count = self.max_probe_count as f32 * self.get_codes_per_list();
+        if self.scanner.sources.match_count as f32 <= code_budget.min(max_code_count) {
             return self.require_scan();
         }
         Ok(ProbeOutcome::HardQuery { code_budget })
@@ -164,6 +177,17 @@ impl<'a, 'b> Prober<'a, 'b> {
             self.scan_unranked_lists(find_own_list);
         }
         Ok(outcome)
+    }
+
+    /// The cost of scanning the matches of all shards, as a multiple of `FULL_SCAN_BUDGET_NS`.
+    fn compute_scan_factor(&self, row_share: f32) -> f32 {
+        self.estimate_scan_ns() / (row_share * FULL_SCAN_BUDGET_NS)
+    }
+
+    /// Each multiple of the default effort adds one budget that needs no reason to be spent.
+    fn is_scan_requested(&self, effort_factor: f32, row_share: f32) -> bool {
+        self.compute_scan_factor(row_share) <= effort_factor - 1.0
+            || self.scanner.pool.effort.requires_scan
     }
 
     fn require_scan(&self) -> Result<ProbeOutcome, AbandonReason> {
@@ -283,12 +307,15 @@ impl<'a, 'b> Prober<'a, 'b> {
             self.scanner.pool.effort.late_fraction,
             self.get_sample_fraction(),
         );
-        let mut probe_count = first_count;
+        let max_count = self.max_probe_count;
+        let mut probe_count = first_count.min(max_count);
         let lists_per_match = list_count as f32 / self.scanner.sources.match_count as f32;
         // The expected final probe count, as a multiple of `probe_count`.
         let mut expected_growth = 2.5 * lists_per_match.max(1.0).cbrt();
         let mut previous_ratio = 0.0;
-        while self.is_probing_cheaper(expected_growth * probe_count as f32)? {
+        while self
+            .is_probing_cheaper((expected_growth * probe_count as f32).min(max_count as f32))?
+        {
             self.scan_probes(probe_count);
             let late_ratio = self.compute_late_ratio();
             // Each round costs more than the last, so it must promise more rows to be worthwhile.
@@ -299,13 +326,13 @@ impl<'a, 'b> Prober<'a, 'b> {
             let is_converged = late_ratio <= tolerance && previous_ratio <= 1.5 * MAX_LATE_RATIO;
             if (is_converged
                 && (self.centroid_range).is_order_significant(self.scanner.pool.sample_deviation))
-                || probe_count == list_count
+                || probe_count == max_count
             {
                 return Ok(true);
             }
             previous_ratio = late_ratio;
             expected_growth = (late_ratio / MAX_LATE_RATIO).powi(2).clamp(1.0, 3.0);
-            probe_count = list_count.min(probe_count + probe_count / 2);
+            probe_count = max_count.min(probe_count + probe_count / 2);
             if self.is_pool_oversized(code_budget) {
                 break;
             }
@@ -337,6 +364,9 @@ impl<'a, 'b> Prober<'a, 'b> {
         let match_count = self.scanner.sources.match_count as f32;
         match_count * (SCANNED_ROW_NS + entry_ns)
             + entry_ns * list_count.min(3.0 * match_count)
+            + f32::from(self.is_planned)
+                * estimate_scanned_list_ns(list_count)
+                * list_count.min(match_count)
             + self.scanner.sources.materialization_cost_ns
     }
 
@@ -357,7 +387,8 @@ impl<'a, 'b> Prober<'a, 'b> {
         let (entry_ns, centroid_ns) = (self.estimate_entry_ns(), 10.0 + dimension / 20.0);
         let list_count = codebook.get_list_count() as f32;
         let entries_per_list = 2.0 * sources.row_count as f32 / list_count;
-        let list_ns = 10.0 * centroid_ns
+        // The coordinator of a planned search normally ranks the lists.
+        let list_ns = if self.is_planned { 2.0 } else { 10.0 } * centroid_ns
             + sources.estimate_list_ns(entries_per_list)
             + entries_per_list * sources.get_selectivity() * entry_ns;
         let scan_ns = self.estimate_scan_ns();

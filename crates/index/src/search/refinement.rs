@@ -26,6 +26,8 @@ impl Scanner<'_> {
                 score: estimate.score - self.query.zero_score,
                 deviation: estimate.deviation + self.pool.effort.min_deviation,
                 margin: (self.pool.effort).compute_margin(estimate.score, estimate.deviation),
+                is_late: (self.pool.late_probes).contains(&(estimate.probe_index as usize)),
+                is_distant: self.pool.is_distant,
             };
             (candidate, Some(estimate))
         };

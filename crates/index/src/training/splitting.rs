@@ -2,7 +2,7 @@
 //!
 //! An ordinary codebook of few lists partitions a streamed sample, of which only 2-bit residuals are
 //! kept. Then k-means splits each partition into the lists of a group.
-//! See `journal/not-shipped/million-lists.md`.
+//! See `journal/decisions/million-lists.md`.
 
 use std::ops::Deref;
 use std::pin::pin;

@@ -230,7 +230,22 @@ impl ClusterGenerator {
     }
 
     pub fn generate_vector(&self, random: &mut ChaCha8Rng) -> Vec<f32> {
-        let (center, scales) = &self.clusters[choose_skewed_index(self.clusters.len(), random)];
+        self.generate_member(self.choose_cluster(random), random)
+    }
+
+    pub fn choose_cluster(&self, random: &mut ChaCha8Rng) -> usize {
+        choose_skewed_index(self.clusters.len(), random)
+    }
+
+    /// The probability with which `choose_cluster` returns `cluster`.
+    #[allow(dead_code, reason = "only `measure_slice` calls it")]
+    pub fn compute_cluster_share(&self, cluster: usize) -> f64 {
+        let sum_shares = |count: usize| (count as f64 / self.clusters.len() as f64).cbrt();
+        sum_shares(cluster + 1) - sum_shares(cluster)
+    }
+
+    pub fn generate_member(&self, cluster: usize, random: &mut ChaCha8Rng) -> Vec<f32> {
+        let (center, scales) = &self.clusters[cluster];
         let mut vector = generate_gaussian(self.dimension, random);
         vector
             .iter_mut()

@@ -8,6 +8,7 @@ mod error_bounds;
 mod fixture;
 mod plans;
 mod postings;
+mod probe_budget;
 mod random_recall;
 mod replicas;
 mod scenario;

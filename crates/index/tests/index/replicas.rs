@@ -15,6 +15,7 @@ pub struct Replica {
     index: ShardedIndex,
     /// The point id of each row of `index`, or `None` if the row is deleted.
     point_ids: Vec<Option<usize>>,
+    pub effort: SearchEffort,
 }
 
 impl Replica {
@@ -28,6 +29,7 @@ impl Replica {
             point_ids: (ids.into_iter())
                 .map(|id| (id < vectors.len() - deleted_count).then_some(id))
                 .collect(),
+            effort: SearchEffort::Default,
         }
     }
 
@@ -59,7 +61,7 @@ impl Replica {
             let request = CandidateRequest {
                 query,
                 limit,
-                effort: SearchEffort::Default,
+                effort: self.effort,
                 margin_factor: 1.0,
                 probe_plan: None,
                 scope: None,

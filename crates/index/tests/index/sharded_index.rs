@@ -2,7 +2,8 @@
 
 use liveshard_index::{
     AllowedRows, Candidate, CandidateRequest, Codebook, EncodedVector, PostingBuffer,
-    PostingSegment, Postings, SearchScope, ShardPostings, find_candidates,
+    PostingSegment, Postings, SearchScope, ShardPostings, choose_next_round, get_row_as_id,
+    try_find_candidates,
 };
 use liveshard_rows::{Bitset, Row, RowSet};
 
@@ -81,12 +82,22 @@ pub fn find_candidates_on_nodes(
         limit: request.limit,
     });
     let part_len = shards.len().div_ceil(node_count);
-    let mut candidates = Vec::new();
-    for (part_index, part) in shards.chunks(part_len).enumerate() {
-        for mut candidate in find_candidates(codebook, &request, part) {
-            candidate.shard_index += part_index * part_len;
-            candidates.push(candidate);
+    loop {
+        let (mut candidates, mut estimates) = (Vec::new(), Vec::new());
+        for (part_index, part) in shards.chunks(part_len).enumerate() {
+            let found =
+                try_find_candidates(codebook, &request, part, &get_row_as_id, None, u64::MAX);
+            for (mut candidate, estimate) in found.expect("the search has no cost limit") {
+                candidate.shard_index += part_index * part_len;
+                candidates.push(candidate);
+                estimates.extend(estimate);
+            }
+        }
+        let round = request.effort.get_round();
+        match round.and_then(|round| choose_next_round(round, estimates.into_iter(), request.limit))
+        {
+            Some(round) => request.effort.set_round(round),
+            None => return candidates,
         }
     }
-    candidates
 }

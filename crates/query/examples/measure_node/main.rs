@@ -40,7 +40,7 @@ use shard::Shard;
 
 const QUERY_COUNT: usize = 1000;
 /// The longest plan that a coordinator makes. A shorter one moves ranking into the measured part.
-const PLANNED_LIST_COUNT: usize = 2500;
+const PLANNED_LIST_COUNT: usize = 8192;
 
 #[derive(Parser)]
 pub struct Options {
@@ -64,9 +64,9 @@ pub struct Options {
     aging_seconds: f64,
     #[arg(long, default_values = FILTER_NAMES, value_parser = FILTER_NAMES, value_delimiter = ',')]
     filters: Vec<String>,
-    /// In percent of the default effort.
-    #[arg(long, default_value = "100", value_delimiter = ',')]
-    efforts: Vec<u32>,
+    /// List counts of a probe budget, of which only the first round runs. With 0, there is no budget.
+    #[arg(long, default_value = "800", value_delimiter = ',')]
+    budgets: Vec<u32>,
     /// Timed passes over the queries. Each prints one row.
     #[arg(long, default_value_t = 3)]
     repetitions: usize,
@@ -242,11 +242,11 @@ async fn main() -> Result<()> {
         "first shard: {segment_count} segments, {file_bytes} bytes of files, a manifest of {manifest_bytes}"
     );
 
-    println!("filter,effort,recall_at_1,candidates,mean_us,p50_us,p99_us");
+    println!("filter,budget,recall_at_1,candidates,mean_us,p50_us,p99_us");
     for name in &options.filters {
         let filter_index = FILTER_NAMES.iter().position(|other| other == name);
         let filter_index = filter_index.expect("the parser accepts only these names");
-        for &effort in &options.efforts {
+        for &budget in &options.budgets {
             for _ in 0..options.repetitions {
                 let figures = measure_searches(
                     &runtime,
@@ -254,9 +254,9 @@ async fn main() -> Result<()> {
                     &queries,
                     &options,
                     filter_index,
-                    effort,
+                    budget,
                 );
-                println!("{name},{effort},{}", figures.await?);
+                println!("{name},{budget},{}", figures.await?);
             }
         }
     }

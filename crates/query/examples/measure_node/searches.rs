@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use liveshard_index::SearchScope;
-use liveshard_model::{NodeId, Projection, SearchEffort};
+use liveshard_model::{NodeId, ProbeBudget, ProbeRound, Projection, SearchEffort};
 use liveshard_query::{
     CodebookPlan, GroupedViews, PageMerge, PageOutput, SearchRequest, ViewOrigin, Views, serve_page,
 };
@@ -36,7 +36,7 @@ pub async fn measure_searches(
     queries: &[Query<'_>],
     options: &Options,
     filter_index: usize,
-    effort_percent: u32,
+    list_count: u32,
 ) -> Result<String> {
     let (start_time, mut write_count) = (Instant::now(), 0);
     let (mut times, mut found_count, mut candidate_count) = (Vec::new(), 0, 0);
@@ -53,7 +53,16 @@ pub async fn measure_searches(
             filter: create_filter(filter_index, query_index),
             limit: LIMIT,
             score_threshold: None,
-            effort: SearchEffort::Scaled(effort_percent),
+            effort: match list_count {
+                0 => SearchEffort::Default,
+                _ => SearchEffort::Budgeted(
+                    100,
+                    ProbeBudget {
+                        list_count,
+                        round: ProbeRound::First,
+                    },
+                ),
+            },
             probe_plan: None,
             scope: Some(SearchScope {
                 shard_count: options.shard_count,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use liveshard_index::ScoreScale;
-use liveshard_model::{Error, Record, Result, ScoredRecord};
+use liveshard_index::{ScoreScale, choose_next_round};
+use liveshard_model::{Error, ProbeRound, Record, Result, ScoredRecord};
 
 use super::{
     CandidateReads, CodebookPlan, PageOutcome, PageOutput, PageQuery, PageRequest, QueryVector,
@@ -81,6 +81,8 @@ impl PageMerge {
             limit: request.limit,
             projection: request.projection.clone(),
             is_exhaustive: false,
+            round: (request.effort.get_round() == Some(ProbeRound::All))
+                .then_some(ProbeRound::First),
         });
         let request = &requests[0];
         Self {
@@ -111,6 +113,7 @@ impl PageMerge {
             return Vec::new();
         }
         self.round_count += 1;
+        self.advance_probe_rounds();
         if !self.parts.is_empty() {
             let progress = (0..self.query.rankings.len()).map(|index| self.find_progress(index));
             let progress = progress.collect_vec();
@@ -141,6 +144,26 @@ impl PageMerge {
             reads: None,
         };
         vec![(None, request)]
+    }
+
+    /// Discards all candidates if a ranking needs a further round of its probe budget.
+    fn advance_probe_rounds(&mut self) {
+        if self.parts.is_empty() || self.parts.iter().any(|part| part.scans.is_empty()) {
+            return;
+        }
+        let rankings = self.query.rankings.iter().enumerate();
+        let next_rounds = Vec::from_iter(rankings.filter_map(|(index, ranking)| {
+            let estimates =
+                (self.iterate_candidates(index)).filter_map(|(_, found)| found.estimate);
+            Some((
+                index,
+                choose_next_round(ranking.round?, estimates, ranking.depth)?,
+            ))
+        }));
+        for (index, round) in next_rounds {
+            Arc::make_mut(&mut self.query).rankings[index].round = Some(round);
+            self.parts.clear();
+        }
     }
 
     /// All rankings are scanned again, because they must show each shard at the same instant.

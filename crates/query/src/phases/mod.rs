@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use liveshard_index::{ProbePlan, ScoreEstimate, SearchScope};
 use liveshard_model::{
-    ContentHash, Distance, Filter, PointId, Projection, Record, Result, SearchEffort, Vector,
-    VectorName, limits::ResultSize,
+    ContentHash, Distance, Filter, PointId, ProbeRound, Projection, Record, Result, SearchEffort,
+    Vector, VectorName, limits::ResultSize,
 };
 use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,8 @@ struct RankingQuery {
     projection: Projection,
     /// Whether each group ranks `depth` hits by their exact scores. No second phase follows.
     is_exhaustive: bool,
+    /// The current round, if the coordinator chooses the rounds of a probe budget.
+    round: Option<ProbeRound>,
 }
 
 impl RankingQuery {
@@ -60,7 +62,16 @@ impl RankingQuery {
 
 impl PageQuery {
     /// Returns the search of one group for `limit` rows, without the filter and the projection.
-    fn to_group_request(&self, vector: Vector, depth: usize, limit: usize) -> SearchRequest {
+    fn to_group_request(
+        &self,
+        vector: Vector,
+        ranking: &RankingQuery,
+        limit: usize,
+    ) -> SearchRequest {
+        let mut effort = self.effort;
+        if let Some(round) = ranking.round {
+            effort.set_round(round);
+        }
         SearchRequest {
             vector,
             vector_name: self.vector_name.clone(),
@@ -68,11 +79,11 @@ impl PageQuery {
             filter: Filter::default(),
             limit,
             score_threshold: self.score_threshold,
-            effort: self.effort,
+            effort,
             probe_plan: None,
             scope: Some(SearchScope {
                 shard_count: self.shard_count,
-                limit: depth,
+                limit: ranking.depth,
             }),
             projection: Projection::default(),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liveshard_index::{Candidate, ScoreEstimate};
-use liveshard_model::{Result, Vector};
+use liveshard_model::{ProbeRound, Result, Vector};
 use liveshard_runtime::{
     Runtime,
     request_scope::{reserve_memory, reserve_temporary_memory},
@@ -52,7 +52,7 @@ pub(super) async fn scan_groups(
                 .as_deref()
                 .cloned()
                 .unwrap_or_else(|| [][..].into());
-            let search = Arc::new(query.to_group_request(vector, ranking.depth, limit));
+            let search = Arc::new(query.to_group_request(vector, ranking, limit));
             let mut found_rows = None;
             if let Some(selection) = selection.as_ref().filter(|_| !ranking.is_exhaustive) {
                 found_rows = estimate_rows(selection, &search, request).await?;
@@ -149,10 +149,14 @@ async fn rank_rows_exactly(
     search: Arc<SearchRequest>,
     request: &PageRequest,
 ) -> Result<Vec<FoundRow>> {
-    let search = SearchRequest {
+    let mut search = SearchRequest {
         filter: request.query.filter.clone(),
         ..Arc::unwrap_or_clone(search)
     };
+    // Without estimates, the coordinator cannot tell whether the query is hard.
+    if search.effort.get_round() == Some(ProbeRound::First) {
+        search.effort.set_round(ProbeRound::All);
+    }
     let (hits, _memory) = rank_points(runtime, group, search).await?;
     Ok(Vec::from_iter(
         (hits.iter()).map(|hit| (hit.candidate, None, Some(hit.score))),

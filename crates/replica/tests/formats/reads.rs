@@ -87,7 +87,11 @@ fn other_requests_have_their_golden_bytes() {
 fn request_options_have_their_golden_bytes() {
     use {ExampleScoring::*, SearchEffort::*};
     assert_golden_variants([BestScore, SumScores, Pairs]);
-    assert_golden_variants([Default, Scaled(300), Exact]);
+    let budget = liveshard_model::ProbeBudget {
+        list_count: 800,
+        round: liveshard_model::ProbeRound::All,
+    };
+    assert_golden_variants([Default, Scaled(300), Exact, Budgeted(300, budget)]);
     assert_golden_variants([OrderValue::Integer(-1), OrderValue::Float(1.5)]);
     assert_golden_variants([
         PayloadSelector::None,

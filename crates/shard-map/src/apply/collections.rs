@@ -96,6 +96,7 @@ pub fn create_collection(
         config: config.clone(),
         codebooks: Default::default(),
         vector_changes: None,
+        probe_budgets: Default::default(),
     };
     map.collections.insert(id, Arc::new(collection));
     map.collection_names.insert(name.to_owned(), id);

@@ -13,7 +13,7 @@ use super::{
     collections::{raise_minimum_map_version, set_codebook, update_collection},
     edit_collection,
 };
-use crate::{CodebookInfo, Collection, Command, ShardMap, VectorChanges};
+use crate::{CodebookInfo, Collection, Command, ProbeBudgets, ShardMap, VectorChanges};
 
 /// It is stored by name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub enum VectorAction {
         expected_hash: Option<ContentHash>,
         codebook: CodebookInfo,
     },
+    /// Fails if the budgets are those of another codebook than the current one.
+    SetProbeBudgets(Option<ProbeBudgets>),
 }
 
 impl ShardMap {
@@ -57,6 +59,18 @@ impl ShardMap {
 }
 
 impl Collection {
+    pub fn build_budget_command(
+        &self,
+        vector_name: &str,
+        budgets: Option<ProbeBudgets>,
+    ) -> Command {
+        let command = VectorCommand {
+            vector_name: vector_name.to_owned(),
+            action: VectorAction::SetProbeBudgets(budgets),
+        };
+        Command::Vector(self.id, Tagged(command))
+    }
+
     /// Returns the command that replaces the current codebook of `vector_name`.
     pub fn build_codebook_command(&self, vector_name: &str, codebook: CodebookInfo) -> Command {
         let expected_hash = self.codebooks.get(vector_name).map(|current| current.hash);
@@ -94,7 +108,10 @@ pub fn apply_vector_command(
     }: &VectorCommand,
 ) -> Result<()> {
     map.check_vector_name_support()?;
-    if !matches!(action, VectorAction::SetCodebook { .. }) {
+    if !matches!(
+        action,
+        VectorAction::SetCodebook { .. } | VectorAction::SetProbeBudgets(_)
+    ) {
         check_collection_is_mutable(map, collection_id)?;
     }
     let (version, collection) = (map.version, edit_collection(map, collection_id)?);
@@ -115,6 +132,9 @@ pub fn apply_vector_command(
                 *expected_hash,
                 *codebook,
             );
+        }
+        VectorAction::SetProbeBudgets(budgets) => {
+            return set_probe_budgets(collection, vector_name, *budgets);
         }
         VectorAction::Publish {
             added_version,
@@ -138,6 +158,7 @@ pub fn apply_vector_command(
             }
             collection.config.vectors.remove(vector_name);
             collection.codebooks.remove(vector_name);
+            collection.probe_budgets.remove(vector_name);
             is_published.then_some(tuning_patch)
         }
     };
@@ -149,6 +170,26 @@ pub fn apply_vector_command(
         update_collection(collection, &update)?;
         raise_minimum_map_version(map, collection_id, version);
     }
+    Ok(())
+}
+
+fn set_probe_budgets(
+    collection: &mut Collection,
+    vector_name: &str,
+    budgets: Option<ProbeBudgets>,
+) -> Result<()> {
+    let Some(budgets) = budgets else {
+        collection.probe_budgets.remove(vector_name);
+        return Ok(());
+    };
+    let hash = (collection.codebooks.get(vector_name)).map(|codebook| codebook.hash);
+    if hash != Some(budgets.codebook_hash) {
+        return Err(Error::AlreadyExists(format!(
+            "Vector `{vector_name}` of collection `{}` has codebook {hash:?}, but its probe budgets are for {:?}",
+            collection.name, budgets.codebook_hash
+        )));
+    }
+    (collection.probe_budgets).insert(vector_name.to_owned(), budgets);
     Ok(())
 }
 

@@ -41,6 +41,7 @@ define_format!(Collection {
     }
     tagged {
         vector_changes: Option<crate::VectorChanges>,
+        probe_budgets: BTreeMap<VectorName, crate::ProbeBudgets>,
     }
 });
 

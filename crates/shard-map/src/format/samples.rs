@@ -203,6 +203,7 @@ pub fn create_map(cluster_version: ClusterVersion) -> ShardMap {
             .collect(),
         codebooks: [("a".into(), CODEBOOK)].into(),
         vector_changes: None,
+        probe_budgets: Default::default(),
     };
     map.collections = OrdMap::unit(COLLECTION_ID, collection.into());
     map.collection_names = OrdMap::unit("name".into(), COLLECTION_ID);

@@ -4,7 +4,7 @@
 use super::{AbandonReason, Neighborhood, ProbeOutcome, Prober, choose_first_probe_count};
 
 /// The smallest budget at the default effort. A hard query scans all of up to this many matches.
-const MIN_CODE_BUDGET: f32 = 250_000.0;
+pub(super) const MIN_CODE_BUDGET: f32 = 250_000.0;
 
 /// The budget in first rounds. An ordinary search converges after about 2.25 of them, so this is
 /// eight times its codes.
@@ -22,8 +22,8 @@ const BUDGET_GROWTH_FACTOR: f32 = 1.5;
 const MAX_POOL_RATIO: usize = 100;
 
 /// The expected entries of one step. The scanner's queue holds several times as many.
-const STEP_ENTRY_COUNT: f32 = 50_000.0;
-const MIN_STEP_LIST_COUNT: usize = 8;
+pub(super) const STEP_ENTRY_COUNT: f32 = 50_000.0;
+pub(super) const MIN_STEP_LIST_COUNT: usize = 8;
 
 impl Prober<'_, '_> {
     /// The matching codes that a search scans before it may stop at a low late ratio. Like every
@@ -70,7 +70,7 @@ impl Prober<'_, '_> {
         max_probe_count: usize,
         mut code_budget: f32,
     ) -> Result<ProbeOutcome, AbandonReason> {
-        let max_probe_count = max_probe_count.min(self.scanner.codebook.get_list_count());
+        let max_probe_count = max_probe_count.min(self.max_probe_count);
         // An infinite budget would predict NaN lists.
         code_budget = code_budget.min(u64::MAX as f32);
         let entries_per_list = self.get_codes_per_list() / self.scanner.sources.get_selectivity();
@@ -108,7 +108,7 @@ impl Prober<'_, '_> {
     }
 
     /// The mean number of allowed entries of a list.
-    fn get_codes_per_list(&self) -> f32 {
+    pub(super) fn get_codes_per_list(&self) -> f32 {
         2.0 * self.scanner.sources.match_count as f32
             / self.scanner.codebook.get_list_count() as f32
     }

@@ -1,7 +1,7 @@
 # A million lists
 
-The code is in the repository, behind `NodeOptions::min_split_vector_count`, which is off. The commits are "Widen list ids, with a code
-layout for more than 65,535 lists", "Train codebooks of up to a million lists in two levels" and "Turn two-level training off by default".
+This is the first comparison, which the million lists lost. The [probe budget](probe-budget.md) reversed that, and they are now trained from
+100 million vectors. It also answers the question that is left open below.
 
 ## Problem
 

@@ -1,0 +1,209 @@
+//! Probes the lists that the collection's budget assigns to a query.
+//! See `journal/decisions/probe-budget.md`.
+
+use liveshard_model::{ProbeBudget, ProbeRound};
+
+use super::budget::{MIN_CODE_BUDGET, MIN_STEP_LIST_COUNT, STEP_ENTRY_COUNT};
+use super::{AbandonReason, Neighborhood, ProbeOutcome, Prober, Scanner};
+use crate::ScoreEstimate;
+use crate::centroids::ScoredList;
+
+/// A budget is the list count of an unfiltered search for this many results.
+const BUDGET_LIMIT: usize = 10;
+
+/// The results of a filter, or of a higher limit, lie deeper in the unfiltered ranking. The list count
+/// grows with this power of that depth.
+const DEPTH_EXPONENT: f32 = 0.42;
+
+/// Multiplies the lists of a hard query.
+const HARD_QUERY_FACTOR: f32 = 8.0;
+
+/// A search ends once it has scanned this many times the matching codes that its lists hold on average.
+const MAX_CODE_FACTOR: f32 = 3.0;
+/// If its lists held a smaller fraction of those, the filter excludes the neighborhood of the query.
+/// The search then continues until `MAX_CODE_FACTOR`.
+const MIN_CODE_FRACTION: f32 = 0.4;
+
+/// The best rows of shards with this share of the collection resemble its results. Their first round may
+/// end after a third of its lists, if at most about 2 of the 50 best rows came from the second half of those.
+const MIN_CONVERGING_SHARE: f32 = 0.25;
+const MAX_CONVERGENCE_GAIN: usize = 3;
+const MAX_CONVERGED_LATE_RATIO: f32 = 1.5;
+
+/// Limits the codes of one step if the matches are concentrated in few lists.
+const MAX_STEP_GROWTH_FACTOR: usize = 8;
+
+/// A query is hard if one of these fractions of its best rows came from the second half of the scanned
+/// codes. Each applies to a multiple of the limit, since 10 rows alone miss one in five hard queries.
+const HARD_LATE_FRACTIONS: [(usize, f32); 2] = [(1, 0.3), (3, 0.2)];
+
+/// `ProbeRound::Converging` may scan this many matching codes in all shards, or the lists of the second
+/// round if those are more.
+const MAX_CONVERGING_CODE_COUNT: f32 = 10_000_000.0;
+
+/// Only a query with a larger multiple of the trained distortion has its neighborhood examined.
+const MAX_ORDINARY_DISTORTION_RATIO: f32 = 1.3;
+/// Above this `Neighborhood::compute_distance_ratio`, a query is distant from its best rows.
+const MAX_ORDINARY_DISTANCE_RATIO: f32 = 1.5;
+
+/// Returns the lists of a search for `limit` results among a fraction `selectivity` of the rows, if an
+/// unfiltered one for 10 results has `base_count`.
+pub fn count_planned_lists(base_count: f32, limit: usize, selectivity: f32) -> usize {
+    let depth_ratio = limit.max(BUDGET_LIMIT) as f32 / BUDGET_LIMIT as f32 / selectivity;
+    MIN_STEP_LIST_COUNT.max((base_count * depth_ratio.powf(DEPTH_EXPONENT)).ceil() as usize)
+}
+
+/// Returns the round that a search for `limit` results needs after `round`, if any. `estimates` are
+/// those of the candidates of all shards.
+pub fn choose_next_round(
+    round: ProbeRound,
+    estimates: impl Iterator<Item = ScoreEstimate>,
+    limit: usize,
+) -> Option<ProbeRound> {
+    let mut rows = Vec::from_iter(estimates.map(|row| (row.score, row.is_late, row.is_distant)));
+    rows.sort_unstable_by(|left, right| {
+        (right.0.total_cmp(&left.0)).then((right.1, right.2).cmp(&(left.1, left.2)))
+    });
+    let is_hard = HARD_LATE_FRACTIONS
+        .iter()
+        .any(|&(depth_factor, min_fraction)| {
+            let row_count = depth_factor * limit.max(BUDGET_LIMIT);
+            rows.iter().take(row_count).filter(|row| row.1).count() as f32
+                >= min_fraction * row_count as f32
+        });
+    rows.truncate(limit);
+    let is_distant = 2 * rows.iter().filter(|row| row.2).count() > rows.len();
+    match round {
+        ProbeRound::Converging => None,
+        _ if is_distant => Some(ProbeRound::Converging),
+        ProbeRound::First | ProbeRound::All => is_hard.then_some(ProbeRound::Second),
+        ProbeRound::Second => is_hard.then_some(ProbeRound::Converging),
+    }
+}
+
+impl Prober<'_, '_> {
+    /// Limits `probe_lists` and `probe_hard_query` to the probes of `ProbeRound::Converging`.
+    pub fn limit_probes(&mut self, list_count: f32, merged_limit: usize, row_share: f32) {
+        let selectivity = self.scanner.sources.get_selectivity();
+        let planned_count =
+            count_planned_lists(HARD_QUERY_FACTOR * list_count, merged_limit, selectivity);
+        let min_count = MAX_CONVERGING_CODE_COUNT * row_share / self.get_codes_per_list();
+        self.max_probe_count = self
+            .max_probe_count
+            .min(planned_count.max(min_count as usize));
+    }
+
+    /// Whether the order of the lists says little about the query: it is far from all centroids or from
+    /// its best rows, or those are far from their centroids. No late row then reveals the missing ones.
+    fn is_query_distant(&mut self) -> bool {
+        let Scanner {
+            codebook, query, ..
+        } = *self.scanner;
+        // The score of a dot product is no distance.
+        if !query.is_dot {
+            let distortion = query.tail_length.powi(2) - 2.0 * self.ranking.get_prefix(1)[0].score;
+            if distortion < MAX_ORDINARY_DISTORTION_RATIO * codebook.get_mean_distortion() {
+                return false;
+            }
+            if self.compute_distortion_factor(distortion) > 1.0 {
+                return true;
+            }
+        }
+        let neighborhood = Neighborhood::new(self.scanner);
+        neighborhood.compute_distance_ratio() > MAX_ORDINARY_DISTANCE_RATIO
+            || self.compute_distortion_factor(neighborhood.compute_ordinary_distortion()) > 1.0
+    }
+
+    /// The searched shards hold `row_share` of the rows that compete for `merged_limit` results.
+    /// Never returns `HardQuery`.
+    pub fn probe_planned_lists(
+        mut self,
+        find_own_list: impl FnOnce() -> ScoredList,
+        budget: ProbeBudget,
+        effort_factor: f32,
+        merged_limit: usize,
+        row_share: f32,
+    ) -> Result<ProbeOutcome, AbandonReason> {
+        self.is_planned = true;
+        if self.is_scan_requested(effort_factor, row_share) {
+            return self.require_scan();
+        }
+        let list_count = self.scanner.codebook.get_list_count();
+        let entries_per_list = 2.0 * self.scanner.sources.row_count as f32 / list_count as f32;
+        let mut base_count = budget.list_count as f32;
+        if budget.round == ProbeRound::Second {
+            let min_count = MIN_CODE_BUDGET * row_share / entries_per_list;
+            base_count = min_count.max(HARD_QUERY_FACTOR * base_count);
+        }
+        base_count *= effort_factor;
+        let max_step_count = MIN_STEP_LIST_COUNT.max((STEP_ENTRY_COUNT / entries_per_list) as _);
+
+        let may_converge = row_share >= MIN_CONVERGING_SHARE && budget.round != ProbeRound::Second;
+        let mut is_displaced = false;
+        // A lazy filter's selectivity is known only from the rows that it has tested.
+        while let probe_count = self.scanner.probe_table.probes.len()
+            && probe_count < list_count
+        {
+            let accepted_fraction = (1.0 - self.get_rejected_fraction())
+                .max(((self.scanner.filter_call_count + 1) as f32).recip());
+            let selectivity = self.scanner.sources.get_selectivity() * accepted_fraction;
+            let planned_count =
+                count_planned_lists(base_count, merged_limit, selectivity).min(list_count);
+            let expected_code_count = planned_count as f32 * entries_per_list * selectivity;
+            let code_count = self.run_reader.count_entries() as f32 * accepted_fraction;
+            let missing_code_count = MAX_CODE_FACTOR * expected_code_count - code_count;
+            let is_planned = probe_count < planned_count;
+            // The first step cannot exceed the codes, even if all its entries match.
+            let fitting_count = match probe_count {
+                0 => missing_code_count / entries_per_list,
+                _ => missing_code_count * probe_count as f32 / code_count,
+            };
+            let mut final_count = match is_planned {
+                true => planned_count,
+                false => probe_count
+                    .saturating_add(fitting_count as usize)
+                    .min(2 * probe_count),
+            };
+            let mut checkpoint_count = usize::MAX;
+            is_displaced |= !is_planned && code_count < MIN_CODE_FRACTION * expected_code_count;
+            if probe_count > 0 && (missing_code_count <= 0.0 || !(is_planned || is_displaced)) {
+                if self.scanner.pool.has_limit_rows() {
+                    break;
+                }
+                final_count = 2 * probe_count;
+            } else if !is_planned {
+                final_count = final_count.max(probe_count + MIN_STEP_LIST_COUNT);
+            }
+            if is_planned && may_converge {
+                let first_count = planned_count.div_ceil(MAX_CONVERGENCE_GAIN);
+                if probe_count >= first_count
+                    && self.compute_late_ratio() <= MAX_CONVERGED_LATE_RATIO
+                {
+                    break;
+                }
+                checkpoint_count = first_count.max(probe_count + probe_count / 2);
+            }
+            if !self.is_probing_cheaper(final_count as f32)? {
+                return self.require_scan();
+            }
+            let mut step_count = max_step_count.min(checkpoint_count - probe_count);
+            if missing_code_count > 0.0 {
+                step_count = step_count.min(fitting_count as usize);
+            }
+            if probe_count > 0 {
+                step_count = step_count.min(MAX_STEP_GROWTH_FACTOR * probe_count);
+            }
+            let next_count = final_count.min(probe_count + step_count.max(MIN_STEP_LIST_COUNT));
+            self.scan_probes(next_count.min(list_count));
+        }
+        let probe_count = self.scanner.probe_table.probes.len();
+        let late_probes = self.run_reader.find_median_probe().max(1)..probe_count;
+        self.scanner.pool.prune_estimates();
+        self.scan_unranked_lists(find_own_list);
+        if probe_count < list_count {
+            self.scanner.pool.late_probes = late_probes;
+            self.scanner.pool.is_distant = self.is_query_distant();
+        }
+        Ok(ProbeOutcome::Complete)
+    }
+}

@@ -1,0 +1,189 @@
+//! The calibration and publication of probe budgets, with several groups of shards.
+
+use std::{ops::Range, time::Duration};
+
+use liveshard_fault_tests::{TestCluster, create_collection_request};
+use liveshard_model::{
+    ClusterVersion, CreateCollection, Distance, Payload, Point, PointChange, PointId,
+    PointSelector, QueryRequest, QueryTarget, SearchEffort, Service, Vector, VectorInput,
+    VectorName, VectorParams, WriteRequest,
+};
+use liveshard_shard_map::ProbeBudgets;
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
+use liveshard_storage::StorageOptions;
+use tokio::time::sleep;
+
+const COLLECTION: &str = "products";
+const POINT_COUNT: u64 = 40_000;
+const DIMENSION: usize = 64;
+const QUERY_COUNT: u64 = 120;
+/// Includes a calibration and the checks after it.
+const CALIBRATION_INTERVAL: Duration = Duration::from_secs(200);
+
+/// Returns uniform coordinates between -1 and 1.
+fn generate_coordinates(seed: u64) -> impl Iterator<Item = f32> {
+    (0..DIMENSION as u64).map(move |axis| {
+        let hash = PointId::Integer(seed * DIMENSION as u64 + axis).compute_hash();
+        (hash % 2001) as f32 / 1000.0 - 1.0
+    })
+}
+
+/// Returns a vector of one of 400 clusters.
+fn generate_vector(id: u64) -> Vector {
+    let pairs = generate_coordinates(id % 400).zip(generate_coordinates(400 + id));
+    pairs.map(|(center, noise)| center + 1.15 * noise).collect()
+}
+
+/// It is farther from its cluster than the stored vectors, so its neighbors are in several.
+fn generate_hard_query(index: u64) -> Vector {
+    let noise = generate_coordinates(10 * POINT_COUNT + index);
+    let pairs = generate_coordinates(index % 400).zip(noise);
+    pairs.map(|(center, noise)| center + 1.7 * noise).collect()
+}
+
+async fn write_points(cluster: &TestCluster, request: WriteRequest) {
+    let host = cluster.get_host(0);
+    let response =
+        host.run_request(|node| async move { node.write_points(COLLECTION, request).await });
+    response.await.unwrap();
+}
+
+async fn upsert_points(cluster: &TestCluster, ids: Range<u64>) {
+    let points = ids.map(|id| Point {
+        id: PointId::Integer(id),
+        vectors: [(VectorName::new(), generate_vector(id))].into(),
+        payload: Payload::default(),
+    });
+    write_points(cluster, WriteRequest::Upsert(points.collect())).await;
+}
+
+async fn start_cluster(simulation: &Simulation, version: ClusterVersion) -> TestCluster {
+    let cluster = TestCluster::start_with_options(simulation, 3, move |options| {
+        options.storage = StorageOptions::default();
+        options.cluster.max_cluster_version = version;
+        options.codebooks.min_budgeted_vector_count = POINT_COUNT;
+    });
+    let cluster = cluster.await;
+    let params = VectorParams::from_dense(DIMENSION, Distance::Cosine);
+    let creation = cluster.retry_request(|node| async move {
+        let request = CreateCollection {
+            vectors: [(VectorName::new(), params)].into(),
+            ..create_collection_request(3, 2)
+        };
+        node.create_collection(COLLECTION, request).await
+    });
+    creation.await;
+    for start in (0..POINT_COUNT).step_by(500) {
+        upsert_points(&cluster, start..start + 500).await;
+    }
+    cluster
+}
+
+fn get_budgets(cluster: &TestCluster) -> Option<ProbeBudgets> {
+    cluster
+        .get_collection(COLLECTION)
+        .probe_budgets
+        .get("")
+        .copied()
+}
+
+/// Returns the hits of each hard query. `host_offset` changes their coordinators.
+async fn search_hard_queries(
+    cluster: &TestCluster,
+    effort: SearchEffort,
+    host_offset: usize,
+) -> Vec<Vec<PointId>> {
+    let mut results = Vec::new();
+    for index in 0..QUERY_COUNT {
+        let target = QueryTarget::Nearest(VectorInput::Vector(generate_hard_query(index)));
+        let request = QueryRequest {
+            effort,
+            ..QueryRequest::new(target, 10)
+        };
+        let host = cluster.get_host((host_offset + index as usize) % 3);
+        let response = host
+            .run_request(|node| async move { node.query_points(COLLECTION, vec![request]).await });
+        let hits = response.await.unwrap().remove(0);
+        results.push(hits.iter().map(|hit| hit.record.id).collect());
+    }
+    results
+}
+
+fn compute_recall(results: &[Vec<PointId>], expected_results: &[Vec<PointId>]) -> f32 {
+    let count_found = |(ids, expected_ids): (&Vec<PointId>, &Vec<PointId>)| {
+        ids.iter().filter(|id| expected_ids.contains(id)).count()
+    };
+    let found_count: usize = results.iter().zip(expected_results).map(count_found).sum();
+    found_count as f32 / (10 * results.len()) as f32
+}
+
+async fn get_estimated_recall(cluster: &TestCluster) -> f32 {
+    let host = cluster.get_host(1);
+    let info = host.run_request(|node| async move { node.get_collection_info(COLLECTION).await });
+    info.await.unwrap().estimated_recalls[""]
+}
+
+#[test]
+fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::V4).await;
+        wait_until(Duration::from_secs(120), || get_budgets(&cluster).is_some()).await;
+        let first_budgets = get_budgets(&cluster).unwrap();
+        let expected_results = search_hard_queries(&cluster, SearchEffort::Exact, 0).await;
+        let first_results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
+        let first_recall = compute_recall(&first_results, &expected_results);
+
+        sleep(CALIBRATION_INTERVAL).await;
+        assert_eq!(get_budgets(&cluster), Some(first_budgets));
+        let estimate = get_estimated_recall(&cluster).await;
+        assert!(
+            (estimate - first_recall).abs() < 0.02 && first_recall < 0.965,
+            "the estimate is {estimate} for a recall of {first_recall}"
+        );
+        assert_eq!(
+            search_hard_queries(&cluster, SearchEffort::Default, 1).await,
+            first_results
+        );
+
+        upsert_points(&cluster, 0..20).await;
+        wait_until(Duration::from_secs(10), || {
+            get_budgets(&cluster) != Some(first_budgets)
+        })
+        .await;
+        let [first_count, count] =
+            [first_budgets, get_budgets(&cluster).unwrap()].map(|budgets| budgets.list_counts[0]);
+        // The first budget is 3 times that of stored vectors, and the largest is 6 times.
+        assert!(
+            first_count < count && count <= 2 * first_count,
+            "{first_count} became {count}"
+        );
+        sleep(Duration::from_secs(1)).await;
+        let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
+        let recall = compute_recall(&results, &expected_results);
+        assert!(
+            recall > first_recall,
+            "the recall went from {first_recall} to {recall}"
+        );
+
+        let ids = (0..POINT_COUNT * 3 / 5).map(PointId::Integer);
+        write_points(
+            &cluster,
+            WriteRequest::Change {
+                selector: PointSelector::Ids(ids.collect()),
+                change: PointChange::Delete,
+            },
+        )
+        .await;
+        wait_until(Duration::from_secs(60), || get_budgets(&cluster).is_none()).await;
+    });
+}
+
+#[test]
+fn cluster_version_3_has_no_budget() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::V3).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(get_budgets(&cluster), None);
+        assert!(get_estimated_recall(&cluster).await >= 0.95);
+    });
+}
