@@ -69,7 +69,7 @@ pub struct ServeOptions {
     /// Limit on concurrent transfers to a node, and separately on those from a node
     #[arg(long, value_name = "COUNT", default_value = ControllerPolicy::default().max_transfers_per_node.to_string())]
     max_transfers_per_node: NonZeroUsize,
-    /// Limit on this node's transfer disk traffic [default: adapts to foreground latency]
+    /// Limit on this node's transfer disk traffic [default: the spare CPU time and disk bandwidth]
     #[arg(long, value_name = "BYTES_PER_SECOND")]
     max_transfer_rate: Option<NonZeroU64>,
     /// Store for backups, the same on all nodes: a shared directory, or s3://BUCKET[/PREFIX] with
@@ -230,7 +230,7 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
     options.validate_advertised_address()?;
     // Acknowledged writes are durable and startup always recovers from the log, so the node's tasks
     // need no orderly end. They run until the process exits.
-    let executor = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
+    let executor = Box::leak(Box::new(liveshard_runtime::build_foreground_executor()?));
     match executor.block_on(serve_until_exit(&options, server_options))? {
         None => Ok(()),
         Some(Exit::Removed(message)) => {

@@ -14,7 +14,6 @@ use liveshard_write::WriteCoordinator;
 
 use crate::{
     catalog::Catalog, readiness::ReadinessChecker, status::StatusReporter,
-    transfer_pacing::ReadLatencies,
 };
 
 /// No other crate sees this type. Each component receives its dependencies in `start_components`.
@@ -33,5 +32,4 @@ pub(crate) struct Components {
     pub catalog: Catalog,
     pub status: Arc<StatusReporter>,
     pub readiness: ReadinessChecker,
-    pub read_latencies: Arc<ReadLatencies>,
 }

@@ -16,7 +16,6 @@ mod snapshot_service;
 mod space_monitor;
 mod startup;
 mod status;
-mod transfer_pacing;
 mod vector_names;
 
 pub use liveshard_backup::{BackupOptions, BackupStore};

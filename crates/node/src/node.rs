@@ -7,7 +7,7 @@ use liveshard_cluster::{Cluster, ConflictEffect, Exit, InitSender, create_init_c
 use liveshard_model::{Error, Result};
 use liveshard_read::run_on_collection;
 use liveshard_routing::{CollectionResult, ResolvedCollection};
-use liveshard_runtime::{Runtime, request_scope::is_request_expensive};
+use liveshard_runtime::Runtime;
 use liveshard_storage::StorageContext;
 use liveshard_transfer::Reconciler;
 use parking_lot::Mutex;
@@ -202,14 +202,7 @@ impl Node {
             name,
             |resolved| read(components, resolved)
         ));
-        let start_time = tokio::time::Instant::now();
-        let output = self.read_admission.run_read(request).await?;
-        if !is_request_expensive() {
-            components
-                .read_latencies
-                .record_latency(start_time.elapsed());
-        }
-        Ok(output)
+        self.read_admission.run_read(request).await
     }
 
     /// Admits a request of several steps, which must not stop midway if its client disconnects.

@@ -33,7 +33,6 @@ use crate::{
     settings::apply_settings,
     space_monitor::SpaceMonitor,
     status::{StatusReporter, register_status_handlers},
-    transfer_pacing::{ReadLatencies, pace_transfers},
 };
 
 #[derive(Clone, Debug)]
@@ -228,7 +227,6 @@ pub(crate) async fn start_components(
         reader: reader.clone(),
         codebooks: codebooks.clone(),
     });
-    let read_latencies = Arc::new(ReadLatencies::default());
     register_map_handlers(&transport, &cluster);
     register_status_handlers(&status);
 
@@ -245,8 +243,6 @@ pub(crate) async fn start_components(
         options.max_transfer_rate,
     );
     runtime.spawn_task(settings).detach();
-    let pacing = pace_transfers(runtime.clone(), cluster.clone(), read_latencies.clone());
-    runtime.spawn_task(pacing).detach();
 
     Ok(Some(Arc::new(Components {
         catalog: Catalog {
@@ -273,6 +269,5 @@ pub(crate) async fn start_components(
         snapshots,
         restores,
         status,
-        read_latencies,
     })))
 }

@@ -3,17 +3,7 @@
 //! They use [`IoPriority::Bulk`], so the disk splits them into small requests and paces them behind
 //! foreground I/O. See `journal/decisions/bulk-io-pacing.md`.
 
-use std::{
-    io, mem,
-    num::NonZeroU64,
-    ops::Range,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{io, mem, num::NonZeroU64, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::Instant;
@@ -29,9 +19,6 @@ const BUFFER_BYTES: usize = 2 << 20;
 /// Bounds the data in the device's write cache, which the next WAL fsync would have to flush.
 const SYNC_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Sockets may exceed the adaptive limit by this factor, so that no backlog forms behind the disk.
-const SOCKET_RATE_FACTOR: f64 = 1.25;
-
 /// Whether a written file is left in the page cache. Neither policy accumulates dirty pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CachePolicy {
@@ -44,16 +31,7 @@ pub enum CachePolicy {
 pub struct BulkIo {
     platform: Arc<dyn Platform>,
     disk: Arc<dyn Disk>,
-    limits: Arc<TransferLimits>,
-}
-
-#[derive(Default)]
-struct TransferLimits {
-    configured: RateLimiter,
-    /// A second limit, which changes often and therefore releases no waiting request.
-    adaptive: RateLimiter,
-    socket: RateLimiter,
-    unreported_byte_count: AtomicU64,
+    transfer_limiter: Arc<RateLimiter>,
 }
 
 impl BulkIo {
@@ -61,7 +39,7 @@ impl BulkIo {
         Self {
             platform,
             disk,
-            limits: Arc::default(),
+            transfer_limiter: Arc::default(),
         }
     }
 
@@ -166,29 +144,12 @@ impl BulkIo {
 
     /// Caps the sum of reads and writes of [`BulkClass::Transfer`].
     pub fn set_transfer_limit(&self, bytes_per_second: Option<NonZeroU64>) {
-        (self.limits.configured).reset_rate(bytes_per_second.map(|rate| rate.get() as f64));
+        (self.transfer_limiter).reset_rate(bytes_per_second.map(|rate| rate.get() as f64));
     }
 
-    /// Applies in addition to [`Self::set_transfer_limit`], and also to [`BulkClass::Snapshot`].
-    pub fn set_adaptive_transfer_limit(&self, bytes_per_second: Option<f64>) {
-        self.limits.adaptive.set_rate(bytes_per_second);
-        (self.limits.socket).set_rate(bytes_per_second.map(|rate| SOCKET_RATE_FACTOR * rate));
-    }
-
-    /// Whether [`RateLimiter::has_backlog`] holds for a limit on [`BulkClass::Transfer`].
+    /// Whether [`RateLimiter::has_backlog`] holds for the limit on [`BulkClass::Transfer`].
     pub fn has_transfer_backlog(&self) -> bool {
-        self.limits.configured.has_backlog() || self.limits.adaptive.has_backlog()
-    }
-
-    /// Delays `byte_count` bytes of a chunk under the adaptive limit. A chunk that is sent at once
-    /// would fill the network's queues.
-    pub async fn pace_socket_write(&self, byte_count: usize) {
-        self.limits.socket.acquire_bytes(byte_count).await;
-    }
-
-    /// Returns the size of the requests under the adaptive limit since the previous call.
-    pub fn take_transfer_byte_count(&self) -> u64 {
-        self.limits.unreported_byte_count.swap(0, Relaxed)
+        self.transfer_limiter.has_backlog()
     }
 
     async fn open_file(
@@ -227,14 +188,9 @@ impl BulkFile {
     }
 
     async fn wait_for_rate_limit(&self, byte_count: usize) {
-        let limits = &self.bulk_io.limits;
-        match self.class {
-            BulkClass::Transfer => limits.configured.acquire_bytes(byte_count).await,
-            BulkClass::Snapshot => {}
-            _ => return,
+        if self.class == BulkClass::Transfer {
+            (self.bulk_io.transfer_limiter).acquire_bytes(byte_count).await;
         }
-        limits.adaptive.acquire_bytes(byte_count).await;
-        (limits.unreported_byte_count).fetch_add(byte_count as u64, Relaxed);
     }
 }
 

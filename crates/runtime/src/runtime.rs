@@ -34,7 +34,7 @@ pub enum Executor {
     Expensive,
     /// Low-priority threads for file maintenance and snapshots.
     Bulk,
-    /// Threads that copy chunks between nodes, in little more than the idle CPU time.
+    /// Threads that copy chunks between nodes, while a foreground thread is idle.
     Transfer,
 }
 

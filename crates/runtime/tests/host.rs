@@ -261,7 +261,7 @@ async fn only_background_threads_have_low_priority() {
         runtime
             .spawn_task_on(Executor::Transfer, async move { get_nice_value() })
             .await,
-        19
+        low
     );
 }
 

@@ -204,10 +204,9 @@ async fn serve_member(
     let result = async {
         let (read_half, write_half) = class.split_inbound_connection(connection)?;
         let (sender, writer) = create_send_queue(class);
-        let pacer = (class == TrafficClass::Transfer).then(|| shared.runtime.get_bulk_io());
         tokio::select! {
             biased;
-            result = writer.write_frames(write_half, pacer) => result,
+            result = writer.write_frames(write_half) => result,
             result = dispatch_frames(&shared, FrameReader::new(read_half, class), sender, from, class) => result,
         }
     }

@@ -180,7 +180,7 @@ impl OutboundConnection {
         let (read_half, write_half) = socket.into_halves()?;
         tokio::select! {
             biased;
-            result = writer.write_frames(write_half, None) => result,
+            result = writer.write_frames(write_half) => result,
             result = self.deliver_responses(FrameReader::new(read_half, self.class), handlers) => result,
         }
     }

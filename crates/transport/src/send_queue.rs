@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use liveshard_runtime::{BulkIo, Executor, WriteHalf};
+use liveshard_runtime::{Executor, WriteHalf};
 use tokio::{
     io::{AsyncWriteExt, BufWriter},
     sync::{Mutex, mpsc},
@@ -142,11 +142,9 @@ pub(crate) struct FrameWriter {
 
 impl FrameWriter {
     /// Writes frames until the socket fails. Frames that are queued together share a system call.
-    /// With a `pacer`, frames are written in pieces under its transfer limit.
     pub(crate) async fn write_frames(
         mut self,
         write_half: WriteHalf,
-        pacer: Option<&BulkIo>,
     ) -> io::Result<()> {
         let shared = &self.shared;
         let socket = BufWriter::with_capacity(shared.class.get_buffer_bytes(), write_half);
@@ -177,14 +175,7 @@ impl FrameWriter {
                 }
             };
             let mut socket = socket.lock().await;
-            if let Some(pacer) = pacer {
-                for piece in frame.chunks(shared.class.get_buffer_bytes()) {
-                    pacer.pace_socket_write(piece.len()).await;
-                    socket.write_all(piece).await?;
-                }
-            } else {
-                socket.write_all(&frame).await?;
-            }
+            socket.write_all(&frame).await?;
             shared.queued_byte_count.fetch_sub(queued_bytes, Relaxed);
             if self.receiver.is_empty() && streams.is_empty() {
                 socket.flush().await?;

@@ -22,10 +22,11 @@ use rustix::{
 };
 
 use super::{
+    bulk_cpu::run_bulk_step,
     bulk_scheduler::BulkScheduler,
     descriptors::{Descriptor, DescriptorCache},
     pacer::{BulkOperation, ForegroundOperation},
-    thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
+    thread_pool::{ThreadPool, ThreadPriority},
 };
 use crate::{
     AlignedBuffer, BLOCK_BYTES, BulkClass, File, IoPriority, OpenMode, OpenOptions, ReadAttempt,
@@ -89,9 +90,9 @@ impl IoContext {
             transfer_copy_pool: ThreadPool::new(
                 "io-transfer",
                 core_count.div_ceil(4),
-                ThreadPriority::Lowest,
+                ThreadPriority::Bulk,
             )?,
-            bulk_scheduler: BulkScheduler::new(core_count, read_thread_count)?,
+            bulk_scheduler: BulkScheduler::new(read_thread_count)?,
             descriptors: Arc::new(descriptors),
         })
     }
@@ -223,7 +224,7 @@ impl HostFile {
         let copy_data = move || {
             let offsets = (offset..).step_by(EARLY_COPY_STEP_BYTES);
             (data.chunks(EARLY_COPY_STEP_BYTES).zip(offsets)).try_for_each(|(data, offset)| {
-                run_and_yield(|| file.write_all_at(data, offset), std::thread::yield_now)
+                run_bulk_step(|| file.write_all_at(data, offset))
             })
         };
         self.context.transfer_copy_pool.run_job(copy_data).await

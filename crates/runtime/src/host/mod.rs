@@ -1,9 +1,8 @@
 //! The Linux implementation of the runtime.
 #![allow(clippy::disallowed_methods)]
 
+mod bulk_cpu;
 mod bulk_scheduler;
-mod cpu_limit;
-mod cpu_load;
 mod descriptors;
 mod disk;
 mod file;
@@ -20,7 +19,7 @@ use std::{io, path::Path, sync::Arc};
 use rustix::process::{Resource, getrlimit};
 
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
-pub use self::{memory::set_allocator_purge, network::bind_listener};
+pub use self::{bulk_cpu::build_foreground_executor, memory::set_allocator_purge, network::bind_listener};
 use crate::{Failpoints, QuotaAwareDisk, Runtime};
 
 impl Runtime {

@@ -5,24 +5,20 @@ use std::{
     io,
     panic::AssertUnwindSafe,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{runtime::Handle, task::AbortHandle};
 
 use super::{
-    cpu_limit::{CpuLimit, take_thread_cpu_time},
+    bulk_cpu::run_bulk_step,
     memory::{read_available_memory_bytes, run_and_release_memory},
     shared_memory::SharedMemory,
-    thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
+    thread_pool::{ThreadPool, ThreadPriority},
 };
 use crate::{Executor, Platform, Pool, VolatileFile, task::Job};
-
-/// Higher than that of the bulk I/O thread, which has a normal priority.
-const TRANSFER_IDLE_CPU_FACTOR: f64 = 0.35;
 
 pub(super) struct HostPlatform {
     foreground_executor: Handle,
@@ -31,7 +27,6 @@ pub(super) struct HostPlatform {
     expensive_executor: Handle,
     bulk_executor: Handle,
     transfer_executor: Handle,
-    transfer_cpu_limit: Arc<Mutex<CpuLimit>>,
     owned_executors: Vec<tokio::runtime::Runtime>,
     query_pool: ThreadPool,
     apply_pool: ThreadPool,
@@ -63,7 +58,7 @@ impl HostPlatform {
         let handshake = build_executor("handshake", 1, ThreadPriority::Compute)?;
         let expensive = build_executor("expensive", core_count, ThreadPriority::Low)?;
         let bulk = build_executor("bulk", core_count.div_ceil(4), ThreadPriority::Low)?;
-        let transfer = build_executor("transfer", core_count.div_ceil(4), ThreadPriority::Lowest)?;
+        let transfer = build_executor("transfer", core_count.div_ceil(4), ThreadPriority::Bulk)?;
         Ok(Self {
             foreground_executor: Handle::current(),
             control_executor: control.handle().clone(),
@@ -71,10 +66,6 @@ impl HostPlatform {
             expensive_executor: expensive.handle().clone(),
             bulk_executor: bulk.handle().clone(),
             transfer_executor: transfer.handle().clone(),
-            transfer_cpu_limit: Arc::new(Mutex::new(CpuLimit::new(
-                core_count,
-                TRANSFER_IDLE_CPU_FACTOR,
-            )?)),
             owned_executors: vec![control, handshake, expensive, bulk, transfer],
             query_pool,
             apply_pool,
@@ -99,28 +90,6 @@ fn build_executor(
         .build()
 }
 
-/// The executor's threads sleep while they are over `limit`, which also slows its sockets.
-fn limit_cpu_time(
-    mut future: BoxFuture<'static, ()>,
-    limit: Arc<Mutex<CpuLimit>>,
-) -> BoxFuture<'static, ()> {
-    /// Short enough for the timeout of a handshake. The rest is slept after later steps.
-    const MAX_SLEEP: Duration = Duration::from_millis(50);
-    let release_cpu = move || {
-        let mut limit = limit.lock();
-        limit.charge_cpu_time(take_thread_cpu_time());
-        let delay = limit
-            .get_resume_time()
-            .checked_duration_since(Instant::now());
-        drop(limit);
-        match delay {
-            Some(delay) => std::thread::sleep(delay.min(MAX_SLEEP)),
-            None => std::thread::yield_now(),
-        }
-    };
-    poll_fn(move |context| run_and_yield(|| future.poll_unpin(context), &release_cpu)).boxed()
-}
-
 impl Platform for HostPlatform {
     fn spawn_future(&self, executor: Executor, mut future: BoxFuture<'static, ()>) -> AbortHandle {
         let executor = match executor {
@@ -130,7 +99,7 @@ impl Platform for HostPlatform {
             Executor::Expensive => &self.expensive_executor,
             Executor::Bulk => &self.bulk_executor,
             Executor::Transfer => {
-                future = limit_cpu_time(future, self.transfer_cpu_limit.clone());
+                future = poll_fn(move |context| run_bulk_step(|| future.poll_unpin(context))).boxed();
                 &self.transfer_executor
             }
         };

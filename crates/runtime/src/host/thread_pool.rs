@@ -4,7 +4,6 @@
 //! priority of its creator, and an unprivileged process cannot raise it again.
 
 use std::{
-    cell::Cell,
     collections::VecDeque,
     io,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -12,21 +11,17 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
 
+use super::bulk_cpu::run_bulk_step;
 use crate::task::{Job, run_job};
 
 /// Gives a thread about a tenth of a contended core, so that it slows down but never starves.
 const LOW_PRIORITY_NICE_INCREMENT: i32 = 10;
 
-/// Gives a thread 1.5% of a contended core.
 const MAX_NICE: i32 = 19;
-
-/// A thread of [`ThreadPriority::Lowest`] yields after this much work.
-const YIELD_INTERVAL: Duration = Duration::from_micros(300);
 
 /// Since Linux 6.12, a waking thread can preempt one that has a longer time slice; earlier kernels
 /// ignore the slices. A slice does not change a thread's CPU share. See `journal/decisions/rebuild-latency.md`.
@@ -38,8 +33,9 @@ pub(super) enum ThreadPriority {
     Compute,
     /// Yields to the threads above, and preempts none.
     Low,
-    /// Uses little more than idle time. Its work must be short steps, in [`run_and_yield`].
-    Lowest,
+    /// Like `Low`, for work in short steps that [`run_bulk_step`] suspends. A yield forfeits the rest
+    /// of the slice, so that is short too.
+    Bulk,
 }
 
 impl ThreadPriority {
@@ -54,7 +50,7 @@ impl ThreadPriority {
             Self::Responsive => (libc::SCHED_OTHER, 0, 300),
             Self::Compute => (libc::SCHED_OTHER, 0, 3_500),
             Self::Low => (libc::SCHED_BATCH, LOW_PRIORITY_NICE_INCREMENT, 4_000),
-            Self::Lowest => (libc::SCHED_BATCH, MAX_NICE, 400),
+            Self::Bulk => (libc::SCHED_BATCH, LOW_PRIORITY_NICE_INCREMENT, 400),
         };
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
@@ -73,20 +69,6 @@ impl ThreadPriority {
             _ => Err(io::Error::last_os_error()),
         }
     }
-}
-
-/// Runs `step`, and then calls `release_cpu` if [`YIELD_INTERVAL`] is used up. The kernel would end
-/// the time slice only at its next tick, and a search would wait for up to 4 ms.
-pub(super) fn run_and_yield<T>(step: impl FnOnce() -> T, release_cpu: impl FnOnce()) -> T {
-    thread_local!(static RUN_TIME: Cell<Duration> = Cell::default());
-    let start_time = Instant::now();
-    let output = step();
-    RUN_TIME.set(RUN_TIME.get() + start_time.elapsed());
-    if RUN_TIME.get() >= YIELD_INTERVAL {
-        RUN_TIME.set(Duration::ZERO);
-        release_cpu();
-    }
-    output
 }
 
 /// Starts a detached thread. A panic in it aborts the process.
@@ -147,7 +129,7 @@ impl ThreadPool {
                 priority.apply_to_current_thread();
                 while let Some(job) = shared.wait_for_job() {
                     shared.job_sequences[thread_index].track_job(|| match priority {
-                        ThreadPriority::Lowest => run_and_yield(job, std::thread::yield_now),
+                        ThreadPriority::Bulk => run_bulk_step(job),
                         _ => job(),
                     });
                 }

@@ -15,11 +15,11 @@ use std::{
 };
 
 use futures::channel::oneshot;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::foreground_requests::ForegroundRequests;
 use super::{
-    cpu_limit::{CpuLimit, take_thread_cpu_time},
+    bulk_cpu::{account_step, can_start_step, wait_for_idle_cpu},
     pacer::{BulkOperation, ForegroundOperation, Pacer},
     thread_pool::{JobSequence, ThreadPriority, spawn_thread},
 };
@@ -28,13 +28,12 @@ use crate::BulkClass;
 /// The requests of each [`BulkClass`] in one round.
 const CLASS_WEIGHTS: [u32; 6] = [8, 4, 4, 2, 1, 1];
 
-/// The classes that [`CpuLimit`] applies to. Writes and free space depend on the others.
+/// The classes whose requests are bulk CPU work. Writes and free space depend on the others.
 const CPU_LIMITED_CLASSES: [usize; 3] = [
     BulkClass::Transfer as usize,
     BulkClass::Snapshot as usize,
     BulkClass::Scrub as usize,
 ];
-const IDLE_CPU_FACTOR: f64 = 0.2;
 
 /// A request waits for foreground requests for at most this multiple of the previous request's
 /// duration, so bulk I/O keeps a share of a saturated disk.
@@ -127,8 +126,7 @@ impl<S: Send, F: Fn(&mut S, Range<usize>) -> io::Result<()> + Send> Job for Rang
 }
 
 impl BulkScheduler {
-    /// The calling tokio runtime is the foreground executor.
-    pub fn new(core_count: usize, read_thread_count: usize) -> io::Result<Self> {
+    pub fn new(read_thread_count: usize) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             pacer: Mutex::new(Pacer::new(Instant::now())),
             queue: Mutex::new(Queue::new()),
@@ -136,11 +134,10 @@ impl BulkScheduler {
             foreground_requests: ForegroundRequests::new(read_thread_count / 2),
             request_sequence: JobSequence::default(),
         });
-        let (thread_shared, cpu_limit) =
-            (shared.clone(), CpuLimit::new(core_count, IDLE_CPU_FACTOR)?);
+        let thread_shared = shared.clone();
         spawn_thread("io-bulk", move || {
             ThreadPriority::Responsive.apply_to_current_thread();
-            thread_shared.serve_jobs(cpu_limit);
+            thread_shared.serve_jobs();
         })?;
         Ok(Self(shared))
     }
@@ -204,17 +201,20 @@ impl Drop for BulkScheduler {
 }
 
 impl Shared {
-    fn serve_jobs(&self, mut cpu_limit: CpuLimit) {
-        while let Some((class_index, mut job)) = self.wait_for_job(&cpu_limit) {
+    fn serve_jobs(&self) {
+        while let Some((class_index, mut job)) = self.wait_for_job() {
             let operation = job.get_operation();
             let max_bytes = self
                 .pacer
                 .lock()
                 .choose_request_bytes(operation, Instant::now());
             let start_time = Instant::now();
-            let result = self
-                .request_sequence
-                .track_job(|| job.run_request(max_bytes));
+            let mut run_request = || (self.request_sequence).track_job(|| job.run_request(max_bytes));
+            let result = match CPU_LIMITED_CLASSES.contains(&class_index) {
+                // The thread sleeps during each request, so it need not yield.
+                true => account_step(run_request).0,
+                false => run_request(),
+            };
             let end_time = Instant::now();
             let delay = result
                 .as_ref()
@@ -228,12 +228,6 @@ impl Shared {
                 self.queue.lock().jobs[class_index].push_back(job);
             } else {
                 job.send_result(result.map(drop));
-            }
-            let cpu_time = take_thread_cpu_time();
-            if CPU_LIMITED_CLASSES.contains(&class_index) {
-                cpu_limit.charge_cpu_time(cpu_time);
-                let is_limited = cpu_limit.get_resume_time() > end_time;
-                self.pacer.lock().record_cpu_limit(is_limited);
             }
             self.pause_after_request(start_time..end_time, delay);
         }
@@ -249,18 +243,21 @@ impl Shared {
         std::thread::sleep(min_delay.saturating_sub(wait_time));
     }
 
-    fn wait_for_job(&self, cpu_limit: &CpuLimit) -> Option<(usize, Box<dyn Job>)> {
-        let (mut queue, limit_end_time) = (self.queue.lock(), cpu_limit.get_resume_time());
-        while Instant::now() < limit_end_time {
-            if let Some(entry) = queue.pop_job(&CPU_LIMITED_CLASSES) {
-                return Some(entry);
-            }
-            self.queue_changed.wait_until(&mut queue, limit_end_time);
-        }
+    fn wait_for_job(&self) -> Option<(usize, Box<dyn Job>)> {
+        let mut queue = self.queue.lock();
         self.queue_changed.wait_while(&mut queue, |queue| {
             queue.jobs.iter().all(VecDeque::is_empty) && !queue.is_closed
         });
-        queue.pop_job(&[])
+        if !can_start_step()
+            && let Some(entry) = queue.pop_job(&CPU_LIMITED_CLASSES)
+        {
+            return Some(entry);
+        }
+        let has_waited = MutexGuard::unlocked(&mut queue, wait_for_idle_cpu);
+        let entry = queue.pop_job(&[]);
+        drop(queue);
+        self.pacer.lock().record_cpu_limit(has_waited);
+        entry
     }
 }
 

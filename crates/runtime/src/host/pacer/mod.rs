@@ -108,7 +108,7 @@ impl Pacer {
         }
     }
 
-    /// Records whether the limit on CPU time postpones the next bulk request.
+    /// Records whether a bulk request has waited for an idle CPU.
     pub fn record_cpu_limit(&mut self, is_limited: bool) {
         let (factor, weight) = match is_limited {
             true => (CPU_LIMITED_DURATION_FACTOR, 0.2),
