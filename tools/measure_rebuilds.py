@@ -39,6 +39,9 @@ RACK_REPLACEMENT = (
 SECOND_FAILURE = f"--fault=drain {TWO_THIRDS_SURVIVE} --transfer-fault"
 MEMORY_CAP = "--page-cache-mib=300 --disk-mib-per-second=60"
 LARGE_SHARDS = f"--nodes=4 --shards=1 --points=330000 {TWO_THIRDS_SURVIVE}"
+# A second fault would move that collection, and `backup` moves none of the measured one.
+UNMOVED_COLLECTION = "--unmoved-points=10000"
+ARGUMENTS_WITHOUT_UNMOVED_COLLECTION = ("--transfer-fault", "--fault=restore-backup")
 SCENARIOS = {
     "kill": "",
     "kill-2gb": LARGE_SHARDS,
@@ -99,6 +102,11 @@ def list_first_attempt_maxima(report: Report) -> list[float | None]:
     return [report["rebuild"][kind]["first_attempt_max_ms"] for kind in ("searches", "writes")]
 
 
+def list_unmoved_ratios(report: Report) -> list[float | None]:
+    collection = report.get("unmoved_collection")
+    return [collection["search_p99_ratio"]] if collection else []
+
+
 def list_cutover_maxima(report: Report) -> list[float | None]:
     probe = report["write_probe"]
     return [probe["at_cutovers"]["max_ms"]] if probe else []
@@ -111,6 +119,7 @@ COLUMNS: dict[str, Column] = {
     "Steady p99, ms": (max, ".1f", lambda run: [get_steady_p99_ms(run)]),
     "Baseline p99, ms": (max, ".1f", lambda run: [get_baseline_p99_ms(run)]),
     "Search p99": (max, ".2f", lambda run: [run["search_p99_ratio"]]),
+    "Other shards": (max, ".2f", list_unmoved_ratios),
     "Control": (max, ".2f", lambda run: list_phase_ratios(run, "control")),
     "Transfers": (max, ".2f", lambda run: list_phase_ratios(run, "transfers")),
     "Recovered": (max, ".2f", lambda run: list_phase_ratios(run, "recovered")),
@@ -146,6 +155,8 @@ def run_scenario(name: str, output_directory: Path, extra_arguments: list[str]) 
         *COMMON_ARGUMENTS.split(),
         *extra_arguments,
     ]
+    if not any(argument.startswith(ARGUMENTS_WITHOUT_UNMOVED_COLLECTION) for argument in command):
+        command.append(UNMOVED_COLLECTION)
     with Path(f"{prefix}.log").open("x") as log:
         exit_status = subprocess.run(command, stdout=log, stderr=log, check=False).returncode
     if exit_status != 0:

@@ -117,7 +117,10 @@ async fn check_rebuild_scenario(fault_arguments: &[&str]) -> RebuildReport {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rebuild_scenario_has_no_failed_request_or_violation() {
-    check_rebuild_scenario(&["--rebuild-delay=2s"]).await;
+    let report = check_rebuild_scenario(&["--rebuild-delay=2s", "--unmoved-points=500"]).await;
+    let report = serde_json::to_value(report).unwrap();
+    let request_count = &report["unmoved_collection"]["rebuild"]["searches"]["request_count"];
+    assert!(request_count.as_u64() > Some(0), "{request_count}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -149,6 +149,7 @@ pub async fn connect_to_nodes(
 pub struct AdminClient {
     client: reqwest::Client,
     base_url: String,
+    collection_name: &'static str,
     timeout: Option<Duration>,
 }
 
@@ -165,8 +166,16 @@ impl AdminClient {
         Ok(Self {
             client: builder.default_headers(headers).build()?,
             base_url: base_url.trim_end_matches('/').into(),
+            collection_name: COLLECTION_NAME,
             timeout: Some(REQUEST_TIMEOUT),
         })
+    }
+
+    pub fn with_collection(self, collection_name: &'static str) -> Self {
+        Self {
+            collection_name,
+            ..self
+        }
     }
 
     pub fn without_timeout(self) -> Self {
@@ -215,7 +224,7 @@ impl AdminClient {
     ) -> Result<Value> {
         self.send_request(
             method,
-            &format!("/collections/{COLLECTION_NAME}{path_suffix}"),
+            &format!("/collections/{}{path_suffix}", self.collection_name),
             body,
         )
         .await

@@ -7,10 +7,14 @@ use std::time::Duration;
 use serde::Serialize;
 use serde_json::{Map, Value};
 
+use crate::COLLECTION_NAME;
 use crate::catalog::FilterKind;
 
 #[derive(Clone, clap::Args, Serialize)]
 pub struct CollectionOptions {
+    #[arg(skip = COLLECTION_NAME)]
+    #[serde(skip)]
+    pub name: &'static str,
     /// Directory written by tools/build_embeddings.py [default: synthetic vectors]
     #[arg(long = "dataset")]
     pub dataset_directory: Option<PathBuf>,

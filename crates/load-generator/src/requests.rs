@@ -37,6 +37,7 @@ impl SearchEffort {
 
 /// Builds the same requests for both systems. Writes wait until they are applied.
 pub struct RequestBuilder {
+    pub(crate) collection_name: &'static str,
     read_consistency: Option<ReadConsistency>,
     ordering: Option<WriteOrdering>,
 }
@@ -45,6 +46,7 @@ impl RequestBuilder {
     pub fn new(is_strongly_consistent: bool) -> Self {
         let quorum = read_consistency::Value::Type(ReadConsistencyType::Quorum.into());
         Self {
+            collection_name: COLLECTION_NAME,
             read_consistency: is_strongly_consistent.then_some(ReadConsistency {
                 value: Some(quorum),
             }),
@@ -61,7 +63,7 @@ impl RequestBuilder {
         effort: SearchEffort,
     ) -> QueryPoints {
         QueryPoints {
-            collection_name: COLLECTION_NAME.into(),
+            collection_name: self.collection_name.into(),
             query: Some(queries.get_vector(key.row).to_vec().into()),
             filter: queries.get_query(key).filter.to_grpc_filter(),
             params: Some(SearchParams {
@@ -83,7 +85,7 @@ impl RequestBuilder {
 
     pub fn build_retrieve(&self, ids: Range<u64>) -> GetPoints {
         GetPoints {
-            collection_name: COLLECTION_NAME.into(),
+            collection_name: self.collection_name.into(),
             ids: ids.map(PointId::from).collect(),
             with_payload: Some(true.into()),
             with_vectors: Some(true.into()),
@@ -99,7 +101,7 @@ impl RequestBuilder {
             payload: Product::new(id, version).to_payload(),
         };
         UpsertPoints {
-            collection_name: COLLECTION_NAME.into(),
+            collection_name: self.collection_name.into(),
             wait: Some(true),
             points: ids.map(build_point).collect(),
             ordering: self.ordering,
@@ -109,7 +111,7 @@ impl RequestBuilder {
 
     pub fn build_set_payload(&self, id: u64, version: u32) -> SetPayloadPoints {
         SetPayloadPoints {
-            collection_name: COLLECTION_NAME.into(),
+            collection_name: self.collection_name.into(),
             wait: Some(true),
             payload: Product::new(id, version).to_payload_update(),
             points_selector: Some(vec![PointId::from(id)].into()),
@@ -120,7 +122,7 @@ impl RequestBuilder {
 
     pub fn build_delete(&self, id: u64) -> DeletePoints {
         DeletePoints {
-            collection_name: COLLECTION_NAME.into(),
+            collection_name: self.collection_name.into(),
             wait: Some(true),
             points: Some(vec![PointId::from(id)].into()),
             ordering: self.ordering,

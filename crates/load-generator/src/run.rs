@@ -139,7 +139,9 @@ pub async fn prepare_workload(
             traffic.query_count.get(),
             traffic.limit.get(),
         )?;
-        Ok(Arc::new(Workload::new(catalog, queries, client, &traffic)?))
+        let mut workload = Workload::new(catalog, queries, client, &traffic)?;
+        workload.requests.collection_name = collection.name;
+        Ok(Arc::new(workload))
     })
     .await?
 }

@@ -12,9 +12,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use liveshard_write::WriteCoordinator;
 
-use crate::{
-    catalog::Catalog, readiness::ReadinessChecker, status::StatusReporter,
-};
+use crate::{catalog::Catalog, readiness::ReadinessChecker, status::StatusReporter};
 
 /// No other crate sees this type. Each component receives its dependencies in `start_components`.
 pub(crate) struct Components {

@@ -189,7 +189,9 @@ impl BulkFile {
 
     async fn wait_for_rate_limit(&self, byte_count: usize) {
         if self.class == BulkClass::Transfer {
-            (self.bulk_io.transfer_limiter).acquire_bytes(byte_count).await;
+            (self.bulk_io.transfer_limiter)
+                .acquire_bytes(byte_count)
+                .await;
         }
     }
 }

@@ -142,10 +142,7 @@ pub(crate) struct FrameWriter {
 
 impl FrameWriter {
     /// Writes frames until the socket fails. Frames that are queued together share a system call.
-    pub(crate) async fn write_frames(
-        mut self,
-        write_half: WriteHalf,
-    ) -> io::Result<()> {
+    pub(crate) async fn write_frames(mut self, write_half: WriteHalf) -> io::Result<()> {
         let shared = &self.shared;
         let socket = BufWriter::with_capacity(shared.class.get_buffer_bytes(), write_half);
         let socket = Arc::new(Mutex::new(socket));

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use liveshard_load_generator::admin::AdminClient;
 use liveshard_load_generator::catalog::{FilterKind, QueryPurpose};
-use liveshard_load_generator::client::Client;
 use liveshard_load_generator::ingest::{self, ingest_catalog};
 use liveshard_load_generator::load::Load;
 use liveshard_load_generator::queries::QuerySet;
@@ -64,17 +63,13 @@ pub struct Benchmark {
     options: CommonOptions,
     pub workload: Arc<Workload>,
     tuning_queries: Option<QuerySet>,
-    run: CheckedRun,
+    pub run: CheckedRun,
 }
 
 impl Benchmark {
     pub async fn from_options(options: CommonOptions) -> Result<Self> {
         let deployment = Deployment::from_options(options.deployment.clone()).await?;
-        let client = Client::new(
-            &deployment.grpc_urls,
-            options.deployment.api_key.as_deref(),
-            options.deployment.rack_count,
-        )?;
+        let client = deployment.create_client()?;
         let workload = prepare_workload(&options.collection, &options.traffic, client).await?;
         let admins = &deployment.admins;
         create_collection(&admins[0], workload.catalog.dimension, &options).await?;

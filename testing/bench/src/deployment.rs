@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use liveshard_load_generator::admin::{AdminClient, connect_to_nodes};
+use liveshard_load_generator::client::Client;
 use liveshard_testkit::{
     ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, EnvironmentOptions, FaultCluster,
     FaultNode, Launcher, LiveshardLauncher, MemoryCgroup, ResourceUsage, ThrottledDisk,
@@ -149,6 +150,11 @@ impl Deployment {
             )?);
         }
         Ok(())
+    }
+
+    pub fn create_client(&self) -> Result<Client> {
+        let api_key = self.options.api_key.as_deref();
+        Client::new(&self.grpc_urls, api_key, self.options.rack_count)
     }
 
     pub fn get_cluster(&self) -> &FaultCluster {

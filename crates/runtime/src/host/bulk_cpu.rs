@@ -64,7 +64,8 @@ pub(super) fn can_start_step() -> bool {
 /// Returns the gate that the calling thread must wait for, and the deadline of that wait.
 fn find_closed_gate() -> Option<(&'static Gate, Instant)> {
     let (gate, now) = (GATE.get()?, Instant::now());
-    let deadline = THREAD_STATE.with_borrow_mut(|state| state.find_deadline(gate.is_open(), now))?;
+    let deadline =
+        THREAD_STATE.with_borrow_mut(|state| state.find_deadline(gate.is_open(), now))?;
     Some((gate, deadline))
 }
 

@@ -223,9 +223,8 @@ impl HostFile {
         let file = self.get_file().await?;
         let copy_data = move || {
             let offsets = (offset..).step_by(EARLY_COPY_STEP_BYTES);
-            (data.chunks(EARLY_COPY_STEP_BYTES).zip(offsets)).try_for_each(|(data, offset)| {
-                run_bulk_step(|| file.write_all_at(data, offset))
-            })
+            (data.chunks(EARLY_COPY_STEP_BYTES).zip(offsets))
+                .try_for_each(|(data, offset)| run_bulk_step(|| file.write_all_at(data, offset)))
         };
         self.context.transfer_copy_pool.run_job(copy_data).await
     }

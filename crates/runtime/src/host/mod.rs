@@ -18,8 +18,10 @@ use std::{io, path::Path, sync::Arc};
 
 use rustix::process::{Resource, getrlimit};
 
+pub use self::{
+    bulk_cpu::build_foreground_executor, memory::set_allocator_purge, network::bind_listener,
+};
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
-pub use self::{bulk_cpu::build_foreground_executor, memory::set_allocator_purge, network::bind_listener};
 use crate::{Failpoints, QuotaAwareDisk, Runtime};
 
 impl Runtime {

@@ -99,7 +99,8 @@ impl Platform for HostPlatform {
             Executor::Expensive => &self.expensive_executor,
             Executor::Bulk => &self.bulk_executor,
             Executor::Transfer => {
-                future = poll_fn(move |context| run_bulk_step(|| future.poll_unpin(context))).boxed();
+                future =
+                    poll_fn(move |context| run_bulk_step(|| future.poll_unpin(context))).boxed();
                 &self.transfer_executor
             }
         };

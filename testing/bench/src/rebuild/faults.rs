@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use liveshard_load_generator::COLLECTION_NAME;
-use liveshard_load_generator::admin::{find_fullest_node, list_placements};
+use liveshard_load_generator::admin::{Placement, find_fullest_node, list_placements};
 use liveshard_load_generator::ingest::wait_until_green;
 use liveshard_testkit::FaultNode;
 use qdrant_client::qdrant::{PointStruct, UpsertPointsBuilder};
@@ -43,20 +43,9 @@ impl FaultPlan {
         deployment: &mut Deployment,
     ) -> Result<Self> {
         let placements = list_placements(&deployment.admins).await?;
-        let failed_index = options
-            .failed_node_index
-            .unwrap_or_else(|| find_fullest_node(&placements));
-        let rack = deployment
-            .get_node_mut(failed_index)
-            .get_config()
-            .rack
-            .clone();
-        let failed_indexes = (0..placements.len())
-            .filter(|&index| match options.is_whole_rack {
-                true => deployment.get_node_mut(index).get_config().rack == rack,
-                false => index == failed_index,
-            })
-            .collect();
+        let failed_indexes = select_failed_nodes(options, deployment, &placements);
+        let failed_node = deployment.get_node_mut(failed_indexes[0]);
+        let rack = failed_node.get_config().rack.clone();
         deployment.add_spare_nodes(rack.as_deref()).await?;
 
         let admin = &deployment.admins[0];
@@ -171,6 +160,22 @@ impl FaultPlan {
             }
         }
         monitor.wait_for_redundancy(deployment).await
+    }
+}
+
+/// Returns the indexes of the nodes to kill, pause or drain.
+pub fn select_failed_nodes(
+    options: &RebuildOptions,
+    deployment: &mut Deployment,
+    placements: &[Placement],
+) -> Vec<usize> {
+    let failed_index = (options.failed_node_index).unwrap_or_else(|| find_fullest_node(placements));
+    let mut get_rack = |index| deployment.get_node_mut(index).get_config().rack.clone();
+    match options.is_whole_rack {
+        true => (0..placements.len())
+            .filter(|&index| get_rack(index) == get_rack(failed_index))
+            .collect(),
+        false => vec![failed_index],
     }
 }
 

@@ -8,6 +8,7 @@ mod faults;
 mod monitor;
 mod options;
 mod report;
+mod unmoved_collection;
 mod write_probe;
 
 use std::cell::RefCell;
@@ -29,6 +30,7 @@ use self::options::Fault;
 pub use self::options::RebuildOptions;
 pub use self::report::RebuildReport;
 use self::report::{DiskReport, PhaseReports, TargetReport};
+use self::unmoved_collection::UnmovedCollection;
 use self::write_probe::WriteProbe;
 use crate::benchmark::Benchmark;
 use crate::options::System;
@@ -58,6 +60,12 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         filter_kinds.insert(0, FilterKind::None);
     }
     let mut benchmark = Benchmark::from_options(common).await?;
+    let mut unmoved_collection = None;
+    if let Some(point_count) = options.unmoved_point_count {
+        let creation =
+            UnmovedCollection::create_collection(options, &mut benchmark.deployment, point_count);
+        unmoved_collection = Some(creation.await?);
+    }
     let effort = benchmark.select_effort(&filter_kinds).await?;
     let mut mix = TrafficMix {
         searches_per_second: options.search_rate.get(),
@@ -88,6 +96,10 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     let mut monitor =
         RebuildMonitor::new(options, &benchmark.deployment, &changer, &status).await?;
 
+    let unmoved_load = match &mut unmoved_collection {
+        Some(collection) => Some(collection.start_load(&mix).await),
+        None => None,
+    };
     let mut load = benchmark.start_load(mix.clone()).await?;
     let write_probe = options.has_write_probe.then(|| {
         let common = &options.common;
@@ -140,6 +152,12 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     };
 
     let records = benchmark.stop_load(load).await?;
+    let windows = [steady_window, failed_at..ended_at];
+    let mut unmoved_report = None;
+    if let Some((collection, load)) = unmoved_collection.zip(unmoved_load) {
+        let evaluation = collection.evaluate_load(load, windows.clone(), &mut benchmark.run.report);
+        unmoved_report = Some(evaluation.await?);
+    }
     let failover_end = failed_at + Duration::from_secs(options.get_failover_seconds() as u64);
     let first_transfer_at = monitor.first_transfer_at.unwrap_or(failed_at);
     let summarize_phase = |interval| summarize_intervals(&records, &[interval]);
@@ -153,8 +171,7 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         cutovers: summarize_intervals(&records, &monitor.cutover_intervals),
         recovered: summarize_phase(ended_at..ended_at + options.recovered_duration),
     };
-    let [steady, rebuild] =
-        benchmark.evaluate_records(&records, [steady_window, failed_at..ended_at]);
+    let [steady, rebuild] = benchmark.evaluate_records(&records, windows);
     let (before, after) = (&steady.traffic, &rebuild.traffic);
     let baseline = Baseline::from_windows(options.fault, &before.total, &phases);
     let targets = monitor.targets.iter().map(|(&node_index, history)| {
@@ -181,6 +198,7 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
             .fold(0.0, f64::max),
         phases,
         write_probe,
+        unmoved_collection: unmoved_report,
         max_concurrent_transfer_count: monitor.max_transfer_count,
         busiest_node_cpus: (options.fault != Fault::RollingRestart)
             .then_some(max_cpu_seconds / after.duration_seconds),

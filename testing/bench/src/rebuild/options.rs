@@ -1,6 +1,6 @@
 //! The options of the `rebuild` scenario.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -60,6 +60,9 @@ pub struct RebuildOptions {
     /// Keep one write to all shards in flight, to measure the pause of writes at a cutover
     #[arg(long = "probe-writes")]
     pub(super) has_write_probe: bool,
+    /// Also search a second collection of this size, which has no replica on a failed node
+    #[arg(long = "unmoved-points", conflicts_with = "transfer_fault")]
+    pub(super) unmoved_point_count: Option<NonZeroUsize>,
     /// Duration of the window before the fault
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     pub(super) steady_duration: Duration,
@@ -122,6 +125,10 @@ impl RebuildOptions {
             deployment.system == System::Liveshard
                 || (is_node_failure && self.transfer_fault.is_none() && !self.has_alternation),
             "--system qdrant supports only --fault kill, pause or drop-packets, without --transfer-fault and --alternate-transfers"
+        );
+        ensure!(
+            deployment.system == System::Liveshard || self.unmoved_point_count.is_none(),
+            "--system qdrant does not support --unmoved-points"
         );
         if let Some(fault) = self.transfer_fault {
             ensure!(

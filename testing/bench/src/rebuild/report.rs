@@ -14,6 +14,7 @@ use serde::Serialize;
 use super::baseline::Baseline;
 use super::monitor::{DISK_SLOWDOWN_FACTOR, TargetHistory};
 use super::options::RebuildOptions;
+use super::unmoved_collection::UnmovedReport;
 use super::write_probe::WriteProbeReport;
 use crate::benchmark::Report;
 use crate::deployment::Deployment;
@@ -151,6 +152,7 @@ pub struct RebuildReport {
     pub(super) worst_second_after_failover_ms: f64,
     pub(super) phases: PhaseReports,
     pub(super) write_probe: Option<WriteProbeReport>,
+    pub(super) unmoved_collection: Option<UnmovedReport>,
     pub(super) max_concurrent_transfer_count: usize,
     /// The mean number of CPUs that the busiest node used after the fault.
     pub(super) busiest_node_cpus: Option<f64>,
@@ -203,6 +205,13 @@ impl fmt::Display for RebuildReport {
             "Search p99 ratio     {:.2}x of {:.1} ms",
             self.search_p99_ratio, self.baseline.search_p99_ms
         )?;
+        if let Some(report) = &self.unmoved_collection {
+            let ratio = report.search_p99_ratio;
+            writeln!(
+                formatter,
+                "Unmoved collection   {ratio:.2}x of its search p99"
+            )?;
+        }
         write_worst_moments(formatter, steady, rebuild)?;
         writeln!(
             formatter,

@@ -209,7 +209,8 @@ impl Shared {
                 .lock()
                 .choose_request_bytes(operation, Instant::now());
             let start_time = Instant::now();
-            let mut run_request = || (self.request_sequence).track_job(|| job.run_request(max_bytes));
+            let mut run_request =
+                || (self.request_sequence).track_job(|| job.run_request(max_bytes));
             let result = match CPU_LIMITED_CLASSES.contains(&class_index) {
                 // The thread sleeps during each request, so it need not yield.
                 true => account_step(run_request).0,
