@@ -72,6 +72,12 @@ pub struct ServeOptions {
     /// Limit on this node's transfer disk traffic [default: the spare CPU time and disk bandwidth]
     #[arg(long, value_name = "BYTES_PER_SECOND")]
     max_transfer_rate: Option<NonZeroU64>,
+    /// Throughput limit of the data volume, for reads plus writes [default: estimated from stalls]
+    #[arg(long, value_name = "BYTES_PER_SECOND")]
+    disk_bandwidth: Option<NonZeroU64>,
+    /// Limit of the data volume on requests per second [default: none]
+    #[arg(long, value_name = "COUNT")]
+    disk_iops: Option<NonZeroU64>,
     /// Store for backups, the same on all nodes: a shared directory, or s3://BUCKET[/PREFIX] with
     /// the AWS_* environment variables
     #[arg(long, value_name = "LOCATION", value_parser = open_backup_store)]
@@ -255,7 +261,11 @@ async fn serve_until_exit(
     server_options: ServerOptions,
 ) -> Result<Option<Exit>> {
     let mut signals = Signals::install_handlers()?;
-    let runtime = Runtime::from_host(&options.data_dir)
+    let disk_limits = liveshard_runtime::DiskLimits {
+        bytes_per_second: options.disk_bandwidth,
+        requests_per_second: options.disk_iops,
+    };
+    let runtime = Runtime::from_host_with_limits(&options.data_dir, disk_limits)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
     let runtime = options.security.secure_network(runtime)?;
     let server = Server::new(runtime.clone(), server_options);

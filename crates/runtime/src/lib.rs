@@ -35,7 +35,7 @@ pub use disk::{
 };
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
-pub use host::{bind_listener, build_foreground_executor, set_allocator_purge};
+pub use host::{DiskLimits, bind_listener, build_foreground_executor, set_allocator_purge};
 pub use memory_account::{MemoryAccount, MemoryCharge, MemoryShare};
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use quota::{QuotaAwareDisk, QuotaProbe};

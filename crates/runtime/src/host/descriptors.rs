@@ -217,7 +217,7 @@ mod tests {
     #[tokio::test]
     async fn handles_without_a_descriptor_survive_a_rename_and_an_unlink() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
-        let disk = HostDisk::open(directory.path(), 1, 2)?;
+        let disk = HostDisk::open(directory.path(), 1, Default::default(), 2)?;
         let (path, new_path) = (Path::new("file"), Path::new("renamed"));
         fs::write(directory.path().join("other"), [])?;
         let mut files = Vec::new();

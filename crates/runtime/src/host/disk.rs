@@ -15,6 +15,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use super::{
     descriptors::DescriptorCache,
     file::{HostFile, IoContext},
+    pacer::DiskLimits,
 };
 use crate::{
     DirectoryEntry, Disk, DiskSpace, File, OpenOptions, QuotaProbe,
@@ -35,6 +36,7 @@ impl HostDisk {
     pub fn open(
         data_directory: &Path,
         core_count: usize,
+        limits: DiskLimits,
         max_read_descriptors: usize,
     ) -> io::Result<Self> {
         let root = std::path::absolute(data_directory)?;
@@ -42,7 +44,7 @@ impl HostDisk {
         let descriptors = DescriptorCache::open(&root, max_read_descriptors)?;
         Ok(Self {
             root,
-            context: Arc::new(IoContext::new(core_count, descriptors)?),
+            context: Arc::new(IoContext::new(core_count, limits, descriptors)?),
             _lock_file: lock_file,
         })
     }
@@ -242,7 +244,7 @@ mod tests {
     #[tokio::test]
     async fn usage_counts_a_linked_file_once_and_no_probe() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
-        let disk = HostDisk::open(directory.path(), 1, 16)?;
+        let disk = HostDisk::open(directory.path(), 1, DiskLimits::default(), 16)?;
         let (path, content) = (Path::new("replica/file"), vec![1; 1 << 20]);
         disk.create_directory(Path::new("replica")).await?;
         disk.write_atomically(path, content.into()).await?;

@@ -25,7 +25,7 @@ use super::{
     bulk_cpu::run_bulk_step,
     bulk_scheduler::BulkScheduler,
     descriptors::{Descriptor, DescriptorCache},
-    pacer::{BulkOperation, ForegroundOperation},
+    pacer::{BulkOperation, DiskLimits, ForegroundOperation},
     thread_pool::{ThreadPool, ThreadPriority},
 };
 use crate::{
@@ -71,7 +71,11 @@ pub(super) struct IoContext {
 }
 
 impl IoContext {
-    pub fn new(core_count: usize, descriptors: DescriptorCache) -> io::Result<Self> {
+    pub fn new(
+        core_count: usize,
+        limits: DiskLimits,
+        descriptors: DescriptorCache,
+    ) -> io::Result<Self> {
         let read_thread_count = (2 * core_count).clamp(16, 128);
         Ok(Self {
             general_pool: ThreadPool::new(
@@ -92,7 +96,7 @@ impl IoContext {
                 core_count.div_ceil(4),
                 ThreadPriority::Bulk,
             )?,
-            bulk_scheduler: BulkScheduler::new(read_thread_count)?,
+            bulk_scheduler: BulkScheduler::new(limits, read_thread_count)?,
             descriptors: Arc::new(descriptors),
         })
     }
@@ -204,8 +208,11 @@ impl HostFile {
                 let (context, descriptor) = (self.context.clone(), self.get_descriptor().clone());
                 let read_blocks = move || {
                     let read = BlockRead::new(descriptor.get_or_reopen_file()?, offset, length);
-                    (context.bulk_scheduler)
-                        .run_foreground(ForegroundOperation::Read, || read.read_blocks())
+                    (context.bulk_scheduler).run_foreground(
+                        ForegroundOperation::Read,
+                        read.get_padded_bytes(),
+                        || read.read_blocks(),
+                    )
                 };
                 let pool = match is_request_expensive() {
                     true => &self.context.expensive_read_pool,
@@ -316,6 +323,7 @@ impl File for HostFile {
     }
 
     async fn write_durably(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        let byte_count = data.len();
         let write_data = move |file: &fs::File| {
             let mut written_bytes = 0;
             while written_bytes < data.len() {
@@ -333,10 +341,10 @@ impl File for HostFile {
             Ok(())
         };
         let (context, file) = (self.context.clone(), self.get_file().await?);
-        // The latency is measured on the I/O thread, so that it excludes executor delays.
         let commit = move || {
-            (context.bulk_scheduler)
-                .run_foreground(ForegroundOperation::Commit, || write_data(&file))
+            (context.bulk_scheduler).run_foreground(ForegroundOperation::Commit, byte_count, || {
+                write_data(&file)
+            })
         };
         self.context.commit_pool.run_job(commit).await
     }

@@ -20,6 +20,7 @@ use rustix::process::{Resource, getrlimit};
 
 pub use self::{
     bulk_cpu::build_foreground_executor, memory::set_allocator_purge, network::bind_listener,
+    pacer::DiskLimits,
 };
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
 use crate::{Failpoints, QuotaAwareDisk, Runtime};
@@ -29,10 +30,19 @@ impl Runtime {
     /// [`io::ErrorKind::ResourceBusy`] if it is in use. The calling tokio runtime becomes
     /// [`crate::Executor::Foreground`].
     pub fn from_host(data_directory: &Path) -> io::Result<Self> {
+        Self::from_host_with_limits(data_directory, DiskLimits::default())
+    }
+
+    pub fn from_host_with_limits(data_directory: &Path, limits: DiskLimits) -> io::Result<Self> {
         let core_count = std::thread::available_parallelism()?.get();
         // The other descriptors are for connections and for files that are being written.
         let max_read_descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4;
-        let disk = HostDisk::open(data_directory, core_count, max_read_descriptors as usize)?;
+        let disk = HostDisk::open(
+            data_directory,
+            core_count,
+            limits,
+            max_read_descriptors as usize,
+        )?;
         let platform = Arc::new(HostPlatform::new(core_count)?);
         Ok(Self::new(
             platform,

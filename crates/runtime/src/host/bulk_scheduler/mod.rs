@@ -20,7 +20,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use self::foreground_requests::ForegroundRequests;
 use super::{
     bulk_cpu::{account_step, can_start_step, wait_for_idle_cpu},
-    pacer::{BulkOperation, ForegroundOperation, Pacer},
+    pacer::{BulkOperation, DiskLimits, ForegroundOperation, Pacer},
     thread_pool::{JobSequence, ThreadPriority, spawn_thread},
 };
 use crate::BulkClass;
@@ -126,9 +126,9 @@ impl<S: Send, F: Fn(&mut S, Range<usize>) -> io::Result<()> + Send> Job for Rang
 }
 
 impl BulkScheduler {
-    pub fn new(read_thread_count: usize) -> io::Result<Self> {
+    pub fn new(limits: DiskLimits, read_thread_count: usize) -> io::Result<Self> {
         let shared = Arc::new(Shared {
-            pacer: Mutex::new(Pacer::new(Instant::now())),
+            pacer: Mutex::new(Pacer::new(limits, Instant::now())),
             queue: Mutex::new(Queue::new()),
             queue_changed: Condvar::new(),
             foreground_requests: ForegroundRequests::new(read_thread_count / 2),
@@ -142,17 +142,21 @@ impl BulkScheduler {
         Ok(Self(shared))
     }
 
-    /// Runs a blocking foreground request ahead of bulk requests, and records its latency.
+    /// Runs a blocking foreground request ahead of bulk requests, and charges it to the budget.
     pub fn run_foreground<T>(
         &self,
         operation: ForegroundOperation,
+        byte_count: usize,
         request: impl FnOnce() -> T,
     ) -> T {
         let (generation, start_time) = (self.0.foreground_requests.record_start(), Instant::now());
         let result = request();
         let interval = start_time..Instant::now();
         self.0.foreground_requests.record_end(generation);
-        self.0.pacer.lock().record_foreground(operation, interval);
+        self.0
+            .pacer
+            .lock()
+            .record_foreground(operation, byte_count, interval);
         result
     }
 
@@ -237,11 +241,7 @@ impl Shared {
     fn pause_after_request(&self, interval: Range<Instant>, min_delay: Duration) {
         let timeout = MAX_WAIT_FACTOR * (interval.end - interval.start);
         self.foreground_requests.wait_for_delayed_requests(timeout);
-        let wait_time = interval.end.elapsed();
-        self.pacer
-            .lock()
-            .record_extra_delay(wait_time.saturating_sub(min_delay));
-        std::thread::sleep(min_delay.saturating_sub(wait_time));
+        std::thread::sleep(min_delay.saturating_sub(interval.end.elapsed()));
     }
 
     fn wait_for_job(&self) -> Option<(usize, Box<dyn Job>)> {

@@ -1,27 +1,33 @@
-//! Chooses the size and the rate of bulk requests from measured latencies. It performs no I/O.
+//! Chooses the size and the rate of bulk requests. It performs no I/O.
 //!
-//! Two mechanisms cover two kinds of disk (see `journal/decisions/bulk-io-pacing.md`):
+//! Two mechanisms cover two kinds of disk (see `journal/decisions/disk-cost-model.md`):
 //!
 //! - A device that serves requests in order delays a foreground request by one bulk request, so
 //!   [`RequestSizer`] keeps bulk requests short.
-//! - A disk with a byte budget (a cloud volume, a cgroup limit) is fast until the budget is spent,
-//!   and then stalls every request, so [`RateController`] keeps the rate below the point at which
-//!   foreground latency rises.
+//! - A disk with a budget (a cloud volume, a cgroup limit) is fast until the budget is spent, and then
+//!   stalls every request, so [`DiskBudget`] keeps all I/O below its limits.
 
-mod budget_estimator;
-mod rate_controller;
+mod disk_budget;
+mod limit_estimator;
 mod request_sizer;
 #[cfg(test)]
 mod tests;
 
 use std::{
+    mem,
+    num::NonZeroU64,
     ops::Range,
     time::{Duration, Instant},
 };
 
-use self::{rate_controller::RateController, request_sizer::RequestSizer};
+pub use self::disk_budget::DiskLimits;
+use self::{
+    disk_budget::{DiskBudget, LIMIT_SHARE},
+    limit_estimator::LimitEstimator,
+    request_sizer::RequestSizer,
+};
 
-/// After this time without foreground I/O, bulk I/O runs at full speed.
+/// After this time without foreground I/O, only configured limits apply.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The target duration of a bulk request, if most foreground requests are reads. A search has
@@ -41,8 +47,12 @@ const FOREGROUND_REQUEST_WEIGHT: f64 = 0.01;
 /// A request holds at most this much time at the current rate, so that a low rate is also smooth.
 const MAX_BURST_SECONDS: f64 = 0.004;
 
-/// How far bulk I/O may catch up after a late wakeup or a slow request.
-const MAX_CREDIT: Duration = Duration::from_millis(4);
+/// A bulk request has stalled if it takes this long, and `STALL_RATIO` times its intended duration.
+const MIN_STALL_SECONDS: f64 = 0.01;
+const STALL_RATIO: f64 = 5.0;
+
+/// A longer pause between two bulk requests means that there was no bulk I/O to do.
+const MAX_BULK_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
 pub(super) enum ForegroundOperation {
@@ -61,27 +71,36 @@ pub(super) enum BulkOperation {
 pub(super) struct Pacer {
     /// Indexed by [`BulkOperation`].
     sizers: [RequestSizer; 4],
-    controller: RateController,
+    limits: DiskLimits,
+    estimator: LimitEstimator,
+    budget: DiskBudget,
     foreground_active_until: Instant,
-    next_request_time: Instant,
+    last_bulk_end_time: Instant,
     busy_request_seconds: f64,
     /// From 1 to `CPU_LIMITED_DURATION_FACTOR`.
     duration_factor: f64,
 }
 
 impl Pacer {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(limits: DiskLimits, now: Instant) -> Self {
         Self {
             sizers: Default::default(),
-            controller: RateController::new(now),
+            limits,
+            estimator: LimitEstimator::default(),
+            budget: DiskBudget::new(now),
             foreground_active_until: now,
-            next_request_time: now,
+            last_bulk_end_time: now,
             busy_request_seconds: READ_REQUEST_SECONDS,
             duration_factor: 1.0,
         }
     }
 
-    pub fn record_foreground(&mut self, operation: ForegroundOperation, interval: Range<Instant>) {
+    pub fn record_foreground(
+        &mut self,
+        operation: ForegroundOperation,
+        byte_count: usize,
+        interval: Range<Instant>,
+    ) {
         self.foreground_active_until = interval.end + IDLE_TIMEOUT;
         let request_seconds = match operation {
             ForegroundOperation::Read => READ_REQUEST_SECONDS,
@@ -92,20 +111,16 @@ impl Pacer {
             request_seconds,
             FOREGROUND_REQUEST_WEIGHT,
         );
-        self.controller.record_foreground(operation, interval);
+        self.charge_request(byte_count, interval.start);
     }
 
     pub fn choose_request_bytes(&mut self, operation: BulkOperation, now: Instant) -> usize {
+        let ([byte_rate, _], request_seconds) =
+            (self.get_rates(now), self.get_request_seconds(now));
         let sizer = &mut self.sizers[operation as usize];
-        if now < self.foreground_active_until {
-            let burst_seconds = sizer.get_request_seconds(MAX_BURST_SECONDS);
-            sizer.choose_bytes(
-                self.busy_request_seconds * self.duration_factor,
-                self.controller.get_bytes_per_second() * burst_seconds,
-            )
-        } else {
-            sizer.choose_bytes(IDLE_REQUEST_SECONDS, f64::INFINITY)
-        }
+        let burst_seconds = sizer.get_request_seconds(MAX_BURST_SECONDS);
+        let max_bytes = (self.estimator.get_max_request_bytes()).min(byte_rate * burst_seconds);
+        sizer.choose_bytes(request_seconds, max_bytes)
     }
 
     /// Records whether a bulk request has waited for an idle CPU.
@@ -122,11 +137,6 @@ impl Pacer {
         self.sizers[operation as usize].get_bytes_per_second()
     }
 
-    /// Records that the pause after a bulk request exceeded the delay from `record_bulk`.
-    pub fn record_extra_delay(&mut self, delay: Duration) {
-        self.controller.record_extra_delay(delay);
-    }
-
     /// Records a completed bulk request, and returns the delay before the next one.
     pub fn record_bulk(
         &mut self,
@@ -134,24 +144,50 @@ impl Pacer {
         byte_count: usize,
         interval: Range<Instant>,
     ) -> Duration {
-        let sizer = &mut self.sizers[operation as usize];
-        sizer.record_request(byte_count, (interval.end - interval.start).as_secs_f64());
-        if interval.end < self.foreground_active_until {
-            let budget =
-                Duration::from_secs_f64(byte_count as f64 / self.controller.get_bytes_per_second());
-            self.next_request_time =
-                self.next_request_time.max(interval.start - MAX_CREDIT) + budget;
-        }
-        let delay = self
-            .next_request_time
-            .saturating_duration_since(interval.end);
-        self.controller.record_bulk(
-            byte_count,
-            interval,
-            delay,
-            sizer.get_request_seconds(self.busy_request_seconds * self.duration_factor),
+        let (latency, request_seconds) = (
+            interval.end - interval.start,
+            self.get_request_seconds(interval.start),
         );
-        delay
+        let sizer = &mut self.sizers[operation as usize];
+        let stall_seconds =
+            MIN_STALL_SECONDS.max(STALL_RATIO * sizer.get_request_seconds(request_seconds));
+        sizer.record_request(byte_count, latency.as_secs_f64());
+        let resume_time = self.charge_request(byte_count, interval.start);
+        let pause = interval.start - mem::replace(&mut self.last_bulk_end_time, interval.end);
+        if interval.start < self.foreground_active_until {
+            let has_stalled = latency.as_secs_f64() > stall_seconds;
+            (self.estimator).record_bulk_time(pause.min(MAX_BULK_PAUSE) + latency, has_stalled);
+        }
+        resume_time.saturating_duration_since(interval.end)
+    }
+
+    /// Returns the time from which a bulk request may follow.
+    fn charge_request(&mut self, byte_count: usize, start_time: Instant) -> Instant {
+        self.estimator.record_bytes(byte_count);
+        (self.budget).charge_request(self.get_rates(start_time), byte_count, start_time)
+    }
+
+    /// Returns the intended duration of a bulk request.
+    fn get_request_seconds(&self, now: Instant) -> f64 {
+        match now < self.foreground_active_until {
+            true => self.busy_request_seconds * self.duration_factor,
+            false => IDLE_REQUEST_SECONDS,
+        }
+    }
+
+    /// Returns the bytes and the requests per second that all I/O together may use.
+    fn get_rates(&self, now: Instant) -> [f64; 2] {
+        let to_rate = |limit: NonZeroU64| LIMIT_SHARE * limit.get() as f64;
+        let estimated_rate = match now < self.foreground_active_until {
+            true => self.estimator.get_rate(),
+            false => f64::INFINITY,
+        };
+        [
+            self.limits.bytes_per_second.map_or(estimated_rate, to_rate),
+            self.limits
+                .requests_per_second
+                .map_or(f64::INFINITY, to_rate),
+        ]
     }
 }
 

@@ -13,8 +13,12 @@ struct DiskModel {
     fixed_cost_seconds: f64,
     bytes_per_second: f64,
     budget_bytes_per_second: Option<f64>,
+    /// Passed to the pacer.
+    limits: DiskLimits,
     /// How much unused budget accumulates.
     max_credit_bytes: f64,
+    /// The times at which the device pauses, latest first, each with its duration.
+    pauses: Vec<(f64, f64)>,
     idle_time: f64,
     period_end_time: f64,
     remaining_budget_bytes: f64,
@@ -32,6 +36,9 @@ impl DiskModel {
     /// Returns the completion time.
     fn serve_request(&mut self, arrival_time: f64, byte_count: usize) -> f64 {
         let mut start_time = arrival_time.max(self.idle_time);
+        while let Some((time, seconds)) = self.pauses.pop_if(|pause| pause.0 <= start_time) {
+            start_time = start_time.max(time + seconds);
+        }
         if let Some(rate) = self.budget_bytes_per_second {
             while self.period_end_time <= start_time || self.remaining_budget_bytes <= 0.0 {
                 start_time = start_time.max(self.period_end_time);
@@ -64,7 +71,7 @@ fn run_model(
     let origin = Instant::now();
     let to_instant = |time: f64| origin + Duration::from_secs_f64(time);
     let mut generator = StdRng::seed_from_u64(0);
-    let mut pacer = Pacer::new(origin);
+    let mut pacer = Pacer::new(disk.limits, origin);
     let (mut bulk_time, mut foreground_time) = (0.0, 1.0 / foreground_per_second);
     let (mut bulk_bytes, mut latencies) = (0, Vec::new());
     while bulk_time < RUN_SECONDS {
@@ -73,6 +80,7 @@ fn run_model(
                 disk.serve_request(foreground_time, 4096) + get_extra_latency(foreground_time);
             pacer.record_foreground(
                 ForegroundOperation::Read,
+                4096,
                 to_instant(foreground_time)..to_instant(end_time),
             );
             latencies.push(end_time - foreground_time);
@@ -149,6 +157,66 @@ fn rate_stays_within_a_byte_budget() {
                 "{rate}: {outcome:?}"
             );
         }
+    }
+}
+
+#[test]
+fn configured_limit_prevents_every_stall_beside_heavy_foreground_reads() {
+    let disk = DiskModel {
+        budget_bytes_per_second: Some(20e6),
+        limits: DiskLimits {
+            bytes_per_second: NonZeroU64::new(20_000_000),
+            requests_per_second: None,
+        },
+        ..DiskModel::new(100e-6, 3e9)
+    };
+    let outcome = run_model(disk, 2_000.0, |_| 0.0);
+    let spare_bytes_per_second = 20e6 - 2_000.0 * 4096.0;
+    assert!(outcome.foreground_p99_seconds < 0.0005, "{outcome:?}");
+    assert!(
+        outcome.bulk_bytes_per_second > 0.8 * spare_bytes_per_second,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn bulk_requests_use_the_rest_of_a_request_limit_and_keep_a_tenth() {
+    for (foreground_per_second, expected_count) in [(1_000.0, 1_700.0), (5_000.0, 300.0)] {
+        let disk = DiskModel {
+            limits: DiskLimits {
+                bytes_per_second: None,
+                requests_per_second: NonZeroU64::new(3_000),
+            },
+            ..DiskModel::new(10e-6, 3e9)
+        };
+        let outcome = run_model(disk, foreground_per_second, |_| 0.0);
+        let ratio = outcome.bulk_bytes_per_second / f64::from(256 << 10) / expected_count;
+        assert!((0.85..1.05).contains(&ratio), "{ratio}: {outcome:?}");
+    }
+}
+
+#[test]
+fn pauses_of_the_device_cost_little_more_than_their_duration() {
+    let mut generator = StdRng::seed_from_u64(0);
+    let mut draw_pause = |_| {
+        let time = generator.random_range(0.0..RUN_SECONDS);
+        (time, generator.random_range(0.01..0.05))
+    };
+    let random_pauses = Vec::from_iter((0..400).map(&mut draw_pause));
+    let periodic_pauses = Vec::from_iter((0..600).map(|index| (f64::from(index) * 0.1, 0.02)));
+    let brief_series = Vec::from_iter((0..12).map(|index| (5.0 + f64::from(index) * 0.1, 0.098)));
+    for mut pauses in [random_pauses, periodic_pauses, brief_series] {
+        pauses.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let paused_share = pauses.iter().map(|pause| pause.1).sum::<f64>() / RUN_SECONDS;
+        let disk = DiskModel {
+            pauses,
+            ..DiskModel::new(100e-6, 150e6)
+        };
+        let outcome = run_model(disk, 200.0, |_| 0.0);
+        assert!(
+            outcome.bulk_bytes_per_second > 0.75 * (1.0 - paused_share) * 150e6,
+            "{paused_share}: {outcome:?}"
+        );
     }
 }
 
