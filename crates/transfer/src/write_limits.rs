@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
-use liveshard_model::{CollectionId, GlobalShardId, ReplicaCondition};
+use liveshard_model::{CollectionId, Error, GlobalShardId, ReplicaCondition, Result};
 use liveshard_runtime::RateLimiter;
 use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     time::{Instant, sleep, timeout},
 };
 
@@ -20,10 +20,13 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const LIMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A target that has received no chunk and no entry for this long requests no limit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Bounds the delayed commands, whose requests hold several times their size in the memory budget
-/// of all collections. Further writes are not delayed.
+/// Bounds the commands that a leader delays. Further ones are not delayed.
 const MEMORY_BYTES_PER_DELAYED_BYTE: usize = 128;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
+/// Bounds the requests that wait for a delayed command on their coordinator, because they hold memory
+/// in the budget of all collections. Further ones are refused.
+const MEMORY_BYTES_PER_WAITING_BYTE: usize = 16;
+const MAX_WAITING_BYTES: usize = 2 << 30;
 /// A smaller write counts as this size, which bounds the number of delayed writes.
 const MIN_DELAYED_WRITE_BYTES: usize = 64 << 10;
 const WRITE_RATE_ABORT_REASON: &str = "The shard's writes outpace the copy, although they are delayed. Raise the throttle, or slow the writers";
@@ -56,13 +59,20 @@ pub struct WriteLimits {
     max_delayed_bytes: usize,
     /// One permit per byte of a delayed command.
     delay_permits: Semaphore,
+    max_waiting_bytes: usize,
+    /// One permit per reserved byte of a request to a limited shard.
+    request_permits: Semaphore,
 }
 
 impl WriteLimits {
     pub(crate) fn new(available_memory_bytes: u64) -> Self {
         let max_delayed_bytes = (available_memory_bytes as usize / MEMORY_BYTES_PER_DELAYED_BYTE)
             .clamp(MIN_DELAYED_WRITE_BYTES, MAX_DELAYED_BYTES);
+        let max_waiting_bytes = (available_memory_bytes as usize / MEMORY_BYTES_PER_WAITING_BYTE)
+            .clamp(MIN_DELAYED_WRITE_BYTES, MAX_WAITING_BYTES);
         Self {
+            max_waiting_bytes,
+            request_permits: Semaphore::new(max_waiting_bytes),
             limits: ArcSwap::default(),
             max_delayed_bytes,
             delay_permits: Semaphore::new(max_delayed_bytes),
@@ -76,6 +86,32 @@ impl WriteLimits {
     /// Returns the longest time that `delay_write` currently takes.
     pub fn get_max_delay(&self, global_shard_id: GlobalShardId) -> Duration {
         (self.limits.load().get(&global_shard_id)).map_or(Duration::ZERO, |limit| limit.max_delay)
+    }
+
+    /// A coordinator calls it before it sends any part of a request that has reserved `byte_count`
+    /// bytes, and keeps the permit until the request ends.
+    pub fn admit_request(
+        &self,
+        byte_count: usize,
+        has_growth: impl Fn(GlobalShardId) -> bool,
+    ) -> Result<Option<SemaphorePermit<'_>>> {
+        let Some(shard_key) = self
+            .limits
+            .load()
+            .keys()
+            .copied()
+            .find(|&key| has_growth(key))
+        else {
+            return Ok(None);
+        };
+        let permit_count = byte_count.clamp(MIN_DELAYED_WRITE_BYTES, self.max_waiting_bytes) as u32;
+        let permit = self.request_permits.try_acquire_many(permit_count);
+        permit.map(Some).map_err(|_| {
+            Error::Overloaded(format!(
+                "The writes to shard {} outpace the copy of one of its replicas. Retry later, or raise the transfer throttle",
+                shard_key.shard_id
+            ))
+        })
     }
 
     /// The shard's leader calls it before it proposes a command of `byte_count` bytes.
@@ -227,5 +263,12 @@ mod tests {
             assert_eq!(writes.len(), delayed_count);
             join_all(writes).await;
         }
+
+        let admit_request = || limits.admit_request(1 << 20, |key| key == global_shard_id);
+        let mut permits = Vec::from_iter((0..512).map(|_| admit_request().unwrap().unwrap()));
+        assert!(matches!(admit_request(), Err(Error::Overloaded(_))));
+        assert!(matches!(limits.admit_request(1 << 20, |_| false), Ok(None)));
+        permits.pop();
+        assert!(admit_request().is_ok());
     }
 }

@@ -61,6 +61,10 @@ pub async fn write_points(
             Ok(mut work) => {
                 let overloaded_shards = &coordinator.proposer.server.overloaded_shards;
                 overloaded_shards.check_write(&resolved.collection, |id| work.has_growth(id))?;
+                let limits = coordinator.proposer.server.reconciler.get_write_limits();
+                let _permit = limits.admit_request(get_reserved_bytes(), |key| {
+                    key.collection_id == resolved.collection.id && work.has_growth(key.shard_id)
+                })?;
                 match execute_work(coordinator, &resolved, &mut work, &max_index).await? {
                     None => return Ok(max_index.load(Relaxed)),
                     Some(version) if max_index.load(Relaxed) > 0 => break (work, version),
