@@ -1,5 +1,7 @@
 # Bulk I/O pacing
 
+[disk-cost-model.md](disk-cost-model.md) has since replaced the rate and the ceiling.
+
 ## Problem
 
 A rebuild writes gigabytes to the disk that also commits the WAL and serves query reads. With

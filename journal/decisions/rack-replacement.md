@@ -1,5 +1,7 @@
 # Replacing a rack under load
 
+[bulk-cpu-class.md](bulk-cpu-class.md) has since replaced the limit that followed the latency of reads.
+
 ## Problem
 
 The first replacement of a rack of 120 nodes raised the search p99 from 138 to 462 ms, and failed 17 requests. The

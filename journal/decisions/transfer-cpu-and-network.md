@@ -1,5 +1,7 @@
 # The CPU time and the network queue of a transfer
 
+[bulk-cpu-class.md](bulk-cpu-class.md) has since replaced the thread priority and the limit on CPU time.
+
 ## Problem
 
 The pacer ([bulk-io-pacing.md](bulk-io-pacing.md)) saw only disk latency. At `b4c9311`, on six nodes with one CPU each, single runs
