@@ -11,7 +11,7 @@ points would need 120 to 235 µs per search.
 
 ## Result
 
-`measure_slice --local-shard-count 1 [--split]` trains on 2 billion generated 384-d points, and indexes one shard of 25 million in 12 segments:
+`measure_probes --local-shard-count 1 [--split]` trains on 2 billion generated 384-d points, and indexes one shard of 25 million in 12 segments:
 half of a node. It calls the index, not the query planner. Each cell is one pass of 1,000 queries on a machine with a load of 60 to 100 on
 32 CPUs; four repeated cells took 15% to 44% longer. The standard error of a recall is 0.007. Cells are recall@1 and mean/p50/p99 CPU ms.
 

@@ -1,32 +1,16 @@
 //! The allocator, threads, clock and output of the benchmarks.
 
+mod jobs;
+
 use std::io::Write;
 use std::ops::Range;
 use std::time::Duration;
 
-use liveshard_index::JobRunner;
+pub use jobs::*;
 
 /// Uses huge pages like the server's allocator. They matter for the scan.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-pub struct TokioRunner;
-
-impl JobRunner for TokioRunner {
-    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        tokio::task::spawn_blocking(job)
-            .await
-            .expect("a training job panicked")
-    }
-}
-
-#[allow(dead_code, reason = "not every example calls it")]
-pub fn split_range(range: Range<usize>, part_len: usize) -> impl Iterator<Item = Range<usize>> {
-    let end = range.end;
-    range
-        .step_by(part_len)
-        .map(move |start| start..end.min(start + part_len))
-}
 
 pub fn map_in_parallel<T: Send>(
     count: usize,

@@ -224,7 +224,7 @@ impl ClusterGenerator {
     }
 
     /// Makes the subspace that of the first coordinates, which generates vectors several times faster.
-    #[allow(dead_code, reason = "only `measure_slice` calls it")]
+    #[allow(dead_code, reason = "only `measure_probes` calls it")]
     pub fn remove_rotation(self) -> Self {
         Self { axes: None, ..self }
     }
@@ -238,7 +238,7 @@ impl ClusterGenerator {
     }
 
     /// The probability with which `choose_cluster` returns `cluster`.
-    #[allow(dead_code, reason = "only `measure_slice` calls it")]
+    #[allow(dead_code, reason = "only `measure_probes` calls it")]
     pub fn compute_cluster_share(&self, cluster: usize) -> f64 {
         let sum_shares = |count: usize| (count as f64 / self.clusters.len() as f64).cbrt();
         sum_shares(cluster + 1) - sum_shares(cluster)

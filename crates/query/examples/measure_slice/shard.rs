@@ -21,7 +21,11 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::collection::{Collection, FIELDS, PARAMS, Product, create_random, split_range};
+use crate::{
+    catalog::{FIELDS, Product},
+    collection::{Collection, PARAMS, create_random},
+    support::split_range,
+};
 
 const UPLOAD_BATCH_LEN: usize = 512;
 /// As in the load generator. The other writes change a payload.

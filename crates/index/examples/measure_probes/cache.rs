@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
 
 pub struct Cache {
-    pub directory: PathBuf,
+    pub directory: Option<PathBuf>,
 }
 
 impl Cache {
@@ -16,8 +17,11 @@ impl Cache {
         name: &str,
         create_content: impl AsyncFnOnce() -> Bytes,
     ) -> std::io::Result<Bytes> {
-        let path = self.directory.join(name);
-        if path.exists() {
+        let path = self
+            .directory
+            .as_ref()
+            .map(|directory| directory.join(name));
+        if let Some(path) = path.as_ref().filter(|path| path.exists()) {
             return Ok(std::fs::read(path)?.into());
         }
         let start_time = get_process_time();
@@ -27,8 +31,24 @@ impl Cache {
             "{name}: {} bytes, {cpu_time:.1?} of CPU time",
             content.len()
         );
-        std::fs::write(path, &content)?;
+        if let Some(path) = path {
+            std::fs::write(path, &content)?;
+        }
         Ok(content)
+    }
+
+    /// Like `load_content`, for a serializable value.
+    pub async fn load_value<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        create_value: impl FnOnce() -> T,
+    ) -> std::io::Result<T> {
+        let create_content = async || {
+            let content = postcard::to_stdvec(&create_value());
+            content.expect("the value is serializable").into()
+        };
+        let content = self.load_content(name, create_content).await?;
+        postcard::from_bytes(&content).map_err(std::io::Error::other)
     }
 }
 

@@ -16,7 +16,8 @@ use liveshard_runtime::Runtime;
 use crate::{
     Options,
     cache::get_process_time,
-    collection::{Neighbors, PARAMS, Product, create_filter},
+    catalog::{Neighbors, Product, create_filter},
+    collection::PARAMS,
     shard::Shard,
 };
 

@@ -11,16 +11,23 @@
 
 #[path = "../../../liveshard/src/allocator.rs"]
 mod allocator;
+#[path = "../../../index/examples/measure_probes/cache.rs"]
 mod cache;
+mod catalog;
+#[expect(dead_code, reason = "this example generates no points of other shards")]
+#[path = "../../../index/examples/measure_probes/collection.rs"]
 mod collection;
 #[expect(dead_code, reason = "this example stores no vectors")]
 #[path = "../../../index/tests/index/dataset.rs"]
 mod dataset;
 mod searches;
 mod shard;
+#[path = "../../../index/examples/support/jobs.rs"]
+mod support;
+#[path = "../../../index/examples/measure_probes/training.rs"]
+mod training;
 
 use std::{
-    convert::Infallible,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -28,15 +35,17 @@ use std::{
 
 use anyhow::Result;
 use cache::{Cache, get_process_time};
+use catalog::{FILTER_NAMES, find_neighbors};
 use clap::Parser;
-use collection::{Collection, FILTER_NAMES, Neighbors, PARAMS, split_range};
-use futures::{StreamExt, future::try_join_all};
-use liveshard_index::{Codebook, JobRunner, TrainingSample, train_codebook, train_split_codebook};
+use collection::{Collection, PARAMS};
+use futures::future::try_join_all;
 use liveshard_model::ClusterVersion;
 use liveshard_runtime::Runtime;
 use liveshard_storage::{StorageContext, StorageOptions};
 use searches::{Query, measure_searches};
 use shard::Shard;
+use support::split_range;
+use training::train_on_ids;
 
 const QUERY_COUNT: usize = 1000;
 /// The longest plan that a coordinator makes. A shorter one moves ranking into the measured part.
@@ -70,44 +79,6 @@ pub struct Options {
     /// Timed passes over the queries. Each prints one row.
     #[arg(long, default_value_t = 3)]
     repetitions: usize,
-}
-
-struct TokioRunner;
-
-impl JobRunner for TokioRunner {
-    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        (tokio::task::spawn_blocking(job).await).expect("a training job panicked")
-    }
-}
-
-/// Vectors are independent of each other, so any range of ids is a uniform sample.
-async fn train_on_ids(
-    collection: &Arc<Collection>,
-    options: &Options,
-    first_id: usize,
-) -> Codebook {
-    let mut sample = TrainingSample::new(PARAMS, options.point_count as u64, 1);
-    if options.split {
-        sample = sample.for_splitting();
-    }
-    let next_id = std::cell::Cell::new(first_id);
-    let stream_vectors = |count| {
-        let start = next_id.replace(next_id.get() + count);
-        let jobs = split_range(start..start + count, 2048).map(|ids| {
-            let collection = collection.clone();
-            TokioRunner.run_job(move || Ok::<_, Infallible>(collection.generate_vectors(ids)))
-        });
-        futures::stream::iter(jobs).buffered(4)
-    };
-    let mut batches = stream_vectors(sample.get_target_count());
-    while let Some(Ok(batch)) = batches.next().await {
-        sample.push_vectors(&batch);
-    }
-    if !options.split {
-        return train_codebook(sample, &TokioRunner).await;
-    }
-    let Ok(codebook) = train_split_codebook(sample, usize::MAX, stream_vectors, &TokioRunner).await;
-    codebook
 }
 
 /// Reports the time and the memory of the steps of a run.
@@ -178,23 +149,28 @@ async fn main() -> Result<()> {
     let context = StorageContext::open(runtime.clone(), StorageOptions::default()).await?;
     let collection = Arc::new(Collection::new(options.point_count));
     let cache = Cache {
-        directory: options.data_directory.clone(),
+        directory: Some(options.data_directory.clone()),
     };
     let query_ids = options.point_count..options.point_count + QUERY_COUNT;
     let vectors = collection.generate_vectors(query_ids.clone());
-    let train = async || (train_on_ids(&collection, &options, query_ids.end).await).to_bytes();
+    let train = async || {
+        (train_on_ids(
+            &collection,
+            options.point_count,
+            options.split,
+            query_ids.end,
+        )
+        .await)
+            .to_bytes()
+    };
     let codebook = cache.load_content("codebook", train).await?;
     let codebook = context.get_codebook_store().save_codebook(codebook).await?;
     eprintln!("{:?}", codebook.get_codebook());
 
     let shard_point_count = options.point_count / options.shard_count;
     let ids = 0..options.local_shard_count * shard_point_count;
-    let search = async || {
-        let neighbors = collection.find_neighbors(&vectors, ids.clone());
-        (postcard::to_stdvec(&neighbors).expect("numbers are serializable")).into()
-    };
-    let content = (cache.load_content(&format!("neighbors-{}", ids.end), search)).await?;
-    let neighbors: Vec<Neighbors> = postcard::from_bytes(&content)?;
+    let search = || find_neighbors(&collection, &vectors, ids.clone());
+    let neighbors = (cache.load_value(&format!("neighbors-{}", ids.end), search)).await?;
     let queries = (vectors.chunks(PARAMS.dimension).zip(neighbors)).map(|(vector, neighbors)| {
         let plan = (codebook.get_codebook()).plan_list_count(vector, PLANNED_LIST_COUNT);
         Query {

@@ -1,7 +1,7 @@
 //! Measures one node's part of a search in a large collection, and prints CSV. It trains the codebook
 //! of the whole collection, but indexes only that node's slice. Full vectors are generated on demand.
 //!
-//! `cargo run --release -p liveshard-index --example measure_slice -- --help`
+//! `cargo run --release -p liveshard-index --example measure_probes -- --help`
 
 #![allow(
     clippy::disallowed_methods,
@@ -18,23 +18,21 @@ mod searches;
 #[expect(dead_code, reason = "this example exports no vectors")]
 #[path = "../support/mod.rs"]
 mod support;
+mod training;
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use cache::Cache;
 use clap::Parser;
 use collection::{Collection, PARAMS};
-use futures::StreamExt;
-use liveshard_index::{
-    Codebook, JobRunner, PostingSegment, TrainingSample, train_codebook, train_split_codebook,
-};
+use liveshard_index::{Codebook, PostingSegment};
 use liveshard_rows::Row;
 use neighbors::{find_neighbors, find_remote_neighbors, merge_neighbors};
 use searches::{Query, Shard, Slice};
-use support::{TokioRunner, map_in_parallel, split_range};
+use support::{map_in_parallel, split_range};
+use training::train_on_ids;
 
 /// The default of `StorageOptions::max_segment_rows`.
 const SEGMENT_ROW_COUNT: usize = 1 << 21;
@@ -67,37 +65,6 @@ pub struct Options {
     cache_directory: Option<PathBuf>,
 }
 
-/// Vectors are independent of each other, so any range of ids is a uniform sample.
-async fn train_on_ids(
-    collection: &Arc<Collection>,
-    options: &Options,
-    first_id: usize,
-) -> Codebook {
-    let point_count = options.point_count as u64;
-    let mut sample = TrainingSample::new(PARAMS, point_count, 1);
-    if options.split {
-        sample = sample.for_splitting();
-    }
-    let next_id = std::cell::Cell::new(first_id);
-    let stream_vectors = |count| {
-        let start = next_id.replace(next_id.get() + count);
-        let jobs = split_range(start..start + count, 2048).map(|ids| {
-            let collection = collection.clone();
-            TokioRunner.run_job(move || Ok::<_, Infallible>(collection.generate_vectors(ids)))
-        });
-        futures::stream::iter(jobs).buffered(4)
-    };
-    let mut batches = stream_vectors(sample.get_target_count());
-    while let Some(Ok(batch)) = batches.next().await {
-        sample.push_vectors(&batch);
-    }
-    if !options.split {
-        return train_codebook(sample, &TokioRunner).await;
-    }
-    let Ok(codebook) = train_split_codebook(sample, usize::MAX, stream_vectors, &TokioRunner).await;
-    codebook
-}
-
 fn build_segment(
     collection: &Collection,
     codebook: &Codebook,
@@ -123,9 +90,14 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let queries = collection.generate_vectors(query_ids.clone());
     let method = if options.split { "split" } else { "unsplit" };
     let train = async || {
-        train_on_ids(&collection, &options, query_ids.end)
-            .await
-            .to_bytes()
+        train_on_ids(
+            &collection,
+            options.point_count,
+            options.split,
+            query_ids.end,
+        )
+        .await
+        .to_bytes()
     };
     let codebook = Codebook::from_bytes(
         &cache

@@ -70,7 +70,7 @@ impl Collection {
     }
 }
 
-fn create_random(seed: u64, id: usize) -> ChaCha8Rng {
+pub fn create_random(seed: u64, id: usize) -> ChaCha8Rng {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(id as u64);
     random

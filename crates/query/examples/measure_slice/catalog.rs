@@ -1,20 +1,15 @@
-//! The generated catalog. A vector, and the filters that its point matches, are functions of its id.
+//! The payloads of the generated collection. The filters that a point matches are a function of its id.
 
 use std::ops::Range;
 
-use liveshard_model::{
-    Condition, Distance, FieldType, Filter, MatchValue, Payload, Predicate, VectorParams,
-};
+use liveshard_model::{Condition, FieldType, Filter, MatchValue, Payload, Predicate};
 use ndarray::ArrayView2;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::Rng;
 use rayon::prelude::*;
 use serde_json::json;
 
-use crate::dataset::ClusterGenerator;
-
-/// The codes and centroids have the size of those of 1536-dimensional vectors after their projection.
-pub const PARAMS: VectorParams = VectorParams::from_dense(384, Distance::Cosine);
+use crate::collection::{Collection, PARAMS, create_random};
+use crate::support::split_range;
 
 pub const FIELDS: [(&str, FieldType); 4] = [
     ("category", FieldType::Keyword),
@@ -108,67 +103,42 @@ pub fn create_filter(filter_index: usize, query_index: usize) -> Filter {
     }
 }
 
-pub struct Collection(ClusterGenerator);
-
-impl Collection {
-    pub fn new(point_count: usize) -> Self {
-        let random = &mut ChaCha8Rng::seed_from_u64(1);
-        Self(ClusterGenerator::new(point_count, PARAMS.dimension, false, random).remove_rotation())
-    }
-
-    pub fn generate_vector(&self, id: usize) -> Vec<f32> {
-        self.0.generate_vector(&mut create_random(2, id))
-    }
-
-    /// Returns the concatenated vectors.
-    pub fn generate_vectors(&self, ids: Range<usize>) -> Vec<f32> {
-        Vec::from_iter(ids.map(|id| self.generate_vector(id))).concat()
-    }
-
-    /// Searches `ids` exactly. `queries` are concatenated.
-    pub fn find_neighbors(&self, queries: &[f32], ids: Range<usize>) -> Vec<Neighbors> {
-        let queries = to_matrix(queries);
-        let create_neighbors = || vec![[(f32::MIN, 0); _]; queries.nrows()];
-        let search_block = |mut neighbors: Vec<Neighbors>, ids: Range<usize>| {
-            let scores = to_matrix(&self.generate_vectors(ids.clone())).dot(&queries.t());
-            for (id, scores) in ids.zip(scores.rows()) {
-                let filters = Product::new(id).list_matching_queries().into_iter();
-                for (filter_index, matching_queries) in filters.enumerate() {
-                    let (first, stride) = matching_queries.unwrap_or((neighbors.len(), 1));
-                    for query_index in (first..neighbors.len()).step_by(stride) {
-                        let best = &mut neighbors[query_index][filter_index];
-                        keep_better(best, (scores[query_index], id));
-                    }
+/// Searches `ids` exactly. `queries` are concatenated.
+pub fn find_neighbors(
+    collection: &Collection,
+    queries: &[f32],
+    ids: Range<usize>,
+) -> Vec<Neighbors> {
+    let queries = to_matrix(queries);
+    let create_neighbors = || vec![[(f32::MIN, 0); _]; queries.nrows()];
+    let search_block = |mut neighbors: Vec<Neighbors>, ids: Range<usize>| {
+        let scores = to_matrix(&collection.generate_vectors(ids.clone())).dot(&queries.t());
+        for (id, scores) in ids.zip(scores.rows()) {
+            let filters = Product::new(id).list_matching_queries().into_iter();
+            for (filter_index, matching_queries) in filters.enumerate() {
+                let (first, stride) = matching_queries.unwrap_or((neighbors.len(), 1));
+                for query_index in (first..neighbors.len()).step_by(stride) {
+                    let best = &mut neighbors[query_index][filter_index];
+                    keep_better(best, (scores[query_index], id));
                 }
             }
-            neighbors
-        };
-        let merge_parts = |mut merged: Vec<Neighbors>, part: Vec<Neighbors>| {
-            let pairs = merged.iter_mut().flatten().zip(part.into_iter().flatten());
-            pairs.for_each(|(best, other)| keep_better(best, other));
-            merged
-        };
-        (Vec::from_iter(split_range(ids, 256)).into_par_iter())
-            .fold(create_neighbors, search_block)
-            .reduce(create_neighbors, merge_parts)
-    }
+        }
+        neighbors
+    };
+    let merge_parts = |mut merged: Vec<Neighbors>, part: Vec<Neighbors>| {
+        let pairs = merged.iter_mut().flatten().zip(part.into_iter().flatten());
+        pairs.for_each(|(best, other)| keep_better(best, other));
+        merged
+    };
+    (Vec::from_iter(split_range(ids, 256)).into_par_iter())
+        .fold(create_neighbors, search_block)
+        .reduce(create_neighbors, merge_parts)
 }
 
 fn keep_better(best: &mut (f32, usize), other: (f32, usize)) {
     if other.0 > best.0 {
         *best = other;
     }
-}
-
-pub fn split_range(range: Range<usize>, part_len: usize) -> impl Iterator<Item = Range<usize>> {
-    let end = range.end;
-    (range.step_by(part_len)).map(move |start| start..end.min(start + part_len))
-}
-
-pub fn create_random(seed: u64, id: usize) -> ChaCha8Rng {
-    let mut random = ChaCha8Rng::seed_from_u64(seed);
-    random.set_stream(id as u64);
-    random
 }
 
 fn to_matrix(vectors: &[f32]) -> ArrayView2<'_, f32> {
