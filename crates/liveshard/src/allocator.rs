@@ -1,59 +1,9 @@
 //! The process's memory allocator. `journal/decisions/memory.md` compares the alternatives.
 
-use std::{
-    alloc::{GlobalAlloc, Layout},
-    ffi::c_char,
-    ptr::null_mut,
-};
-
-use tikv_jemallocator::Jemalloc;
+use std::{ffi::c_char, ptr::null_mut};
 
 #[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
-
-/// jemalloc's `realloc` looks up the old size, which takes two cache misses. Up to this size, a copy
-/// between blocks of the thread cache is cheaper. See `journal/decisions/request-cost.md`.
-const MAX_COPIED_BYTES: usize = 32 << 10;
-
-struct Allocator;
-
-// SAFETY: every block comes from `Jemalloc`, and returns to it with the same layout.
-unsafe impl GlobalAlloc for Allocator {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller meets the same requirements.
-        unsafe { Jemalloc.alloc(layout) }
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller meets the same requirements.
-        unsafe { Jemalloc.alloc_zeroed(layout) }
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: the caller meets the same requirements.
-        unsafe { Jemalloc.dealloc(block, layout) }
-    }
-
-    #[inline]
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        // SAFETY: the caller guarantees that `block` has `layout`, and that `new_size` is valid for its
-        // alignment. The copy stays within both blocks.
-        unsafe {
-            if layout.size().max(new_size) > MAX_COPIED_BYTES {
-                return Jemalloc.realloc(block, layout, new_size);
-            }
-            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-            if !new_block.is_null() {
-                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                self.dealloc(block, layout);
-            }
-            new_block
-        }
-    }
-}
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// jemalloc reads this symbol before the first allocation.
 ///
