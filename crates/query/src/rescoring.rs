@@ -84,15 +84,15 @@ pub(crate) async fn rescore_candidates(
     let mut scored_count = 0;
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
+        // These arrive while the vectors are read.
+        for candidate in &batch {
+            views[candidate.shard_index].prefetch_point(candidate.row);
+        }
         let vectors = batches
             .read_vectors_for_scoring(views, &request.vector_name, &batch)
             .await?;
-        // In a loop of its own, the cache misses of the lookups overlap.
-        let ids: Vec<_> = batch
-            .iter()
-            .map(|candidate| views[candidate.shard_index].get_id(candidate.row))
-            .collect();
-        for ((candidate, vector), id) in batch.into_iter().zip(vectors).zip(ids) {
+        for (candidate, vector) in batch.into_iter().zip(vectors) {
+            let id = views[candidate.shard_index].get_id(candidate.row);
             let score = compute_score(distance, &request.vector, &vector);
             if distance == Distance::Manhattan && scored_count < candidates.count_indexed_rows() {
                 sample.add_vector(&request.vector, &vector, score);

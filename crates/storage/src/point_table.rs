@@ -4,7 +4,7 @@ use std::{ops::Bound, sync::Arc};
 
 use imbl::OrdMap;
 use liveshard_model::PointId;
-use liveshard_rows::{Row, RowSet, SharedArray};
+use liveshard_rows::{Row, RowSet, SharedArray, prefetch_address};
 use uuid::Uuid;
 
 const MAX_LEAF_LEN: usize = if cfg!(test) { 4 } else { 128 };
@@ -103,6 +103,12 @@ impl PointTable {
 
     pub fn get_version(&self, row: Row) -> u64 {
         *self.versions.get(row).expect("row is live")
+    }
+
+    pub fn prefetch_point(&self, row: Row) {
+        for words in [&self.ids.low_words, &self.versions] {
+            words.get(row).inspect(|&word| prefetch_address(word));
+        }
     }
 
     pub fn set_version(&mut self, row: Row, version: u64) {

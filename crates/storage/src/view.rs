@@ -7,7 +7,7 @@ use liveshard_model::{
     Statistics, VectorName,
 };
 use liveshard_payload_index::{FieldIndex, RowSource};
-use liveshard_rows::{Row, RowSet};
+use liveshard_rows::{Row, RowSet, prefetch_address};
 
 use crate::{
     VectorColumn,
@@ -68,6 +68,12 @@ impl View {
     /// The log index of the last write that changed the point.
     pub fn get_version(&self, row: Row) -> u64 {
         self.points.get_version(row)
+    }
+
+    /// Prefetches the id and the version of `row`, and the sequence of its payload.
+    pub fn prefetch_point(&self, row: Row) {
+        self.points.prefetch_point(row);
+        (self.payloads.sequences.get(row)).inspect(|&sequence| prefetch_address(sequence));
     }
 
     /// The points in id order, from the inclusive bound `start_id`.

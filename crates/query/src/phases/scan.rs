@@ -64,6 +64,9 @@ pub(super) async fn scan_groups(
             };
             reserve_memory(found_rows.len() * size_of::<ScanCandidate>()).await?;
             scan.group_limits.push(limit);
+            for (candidate, ..) in &found_rows {
+                group[candidate.shard_index].prefetch_point(candidate.row);
+            }
             rows.extend(found_rows.iter().map(|&(candidate, ..)| Candidate {
                 shard_index: first_shard_index + candidate.shard_index,
                 ..candidate
