@@ -49,6 +49,7 @@ The 60,121 lists reach 0.950 with a budget of 100 and second rounds for 7% of th
 | Two rounds, strictly 8 times or 250,000 codes | Among a million points, recall fell from 0.99 to 0.79 for an untrained topic of 2%, to 0.90 under a drift of 45%, and to 0.78 for unrelated queries. Six times the budget would not repair that. |
 | A third kind of round, the converging search with a limit, chosen by each part's best rows | It repaired the drift, but not the topic on 20 nodes (below 0.9), nor unrelated queries (0.78). |
 | Also by the query's distance to its nearest centroid (kept) | 0.98 to 0.99 for the topic and unrelated queries, on 1 and 20 nodes, at about their earlier cost. |
+| A limit of twice the trained distortion for that distance | Among 5 million 128-d points, the topic and unrelated queries had 0.91 and 0.89 on one node, against 0.99 and 0.97 without a budget. The limit is now 1.55, which restored both. Real queries kept a gain of 2.1 to 2.3 times on 20 nodes. The other figures of this entry predate that change. |
 | Only 3 late rows of the best 10 | It missed a fifth of the queries without structure: 0.89 in the simulator. Adding 6 of 30 gave 0.98. |
 | The whole first round in one shard of 20 million | Twice the time of the converging search at the initial budget. Large groups now stop after a third if their rows have converged, which made the two equal. |
 | The old cost model | It scanned 25,000 matches in 6 ms, where 2,800 lists took 0.2 ms. A planned list needs no ranking, and a scanned match needs a centroid. |

@@ -1,6 +1,6 @@
 //! Searches with the probe budget of a large collection.
 
-use liveshard_index::{CandidateRequest, get_row_as_id, try_find_candidates};
+use liveshard_index::{CandidateRequest, choose_next_round, get_row_as_id, try_find_candidates};
 use liveshard_model::{ProbeBudget, ProbeRound, SearchEffort};
 
 use super::fixture::{Fixture, create_request};
@@ -126,4 +126,45 @@ fn results_of_a_budget_do_not_depend_on_rows_segments_or_deleted_rows() {
             .map(|replica| replica.search_queries(&dataset, &codebook, limit, id_step));
         assert_eq!(actual, expected, "limit {limit}, id step {id_step}");
     }
+}
+
+#[test]
+fn query_far_from_all_centroids_continues_with_the_converging_round() {
+    let mut dataset = generate_dataset(Distribution::Clustered, Distance::Cosine, 40_000, 384);
+    // These clusters lie in another subspace.
+    dataset.queries = generate_vectors(Distribution::Clustered, QUERY_COUNT, 384, 77);
+    let fixture = Fixture::new(dataset, 30_000);
+    let row_sets = fixture.index.to_row_sets(&fixture.all_ids);
+    let shards = fixture.index.list_postings(&row_sets);
+    let is_converging = |query: &&Vec<f32>| {
+        let request = CandidateRequest {
+            effort: create_effort(LIST_COUNT, ProbeRound::First),
+            ..create_request(query, 10)
+        };
+        let found = try_find_candidates(
+            &fixture.codebook,
+            &request,
+            &shards,
+            &get_row_as_id,
+            None,
+            u64::MAX,
+        );
+        let estimates = found.unwrap().into_iter().filter_map(|found| found.1);
+        choose_next_round(ProbeRound::First, estimates, 10) == Some(ProbeRound::Converging)
+    };
+    let converging_count = fixture.dataset.queries.iter().filter(is_converging).count();
+    assert!(
+        converging_count >= 90,
+        "{converging_count} of {QUERY_COUNT} queries"
+    );
+    let stored_vectors = fixture.dataset.vectors.iter().take(QUERY_COUNT);
+    assert!(stored_vectors.filter(is_converging).count() <= 5);
+
+    let results = fixture.search_queries(
+        &fixture.all_ids,
+        10,
+        create_effort(LIST_COUNT, ProbeRound::All),
+    );
+    let recall = fixture.compute_recall(&results, &fixture.all_ids, 10);
+    assert!(recall >= 0.95, "recall@10 is {recall}");
 }

@@ -43,6 +43,8 @@ const MAX_CONVERGING_CODE_COUNT: f32 = 10_000_000.0;
 
 /// Only a query with a larger multiple of the trained distortion has its neighborhood examined.
 const MAX_ORDINARY_DISTORTION_RATIO: f32 = 1.3;
+/// A query with a larger multiple is distant, whatever its neighborhood.
+const MIN_DISTANT_DISTORTION_RATIO: f32 = 1.55;
 /// Above this `Neighborhood::compute_distance_ratio`, a query is distant from its best rows.
 const MAX_ORDINARY_DISTANCE_RATIO: f32 = 1.5;
 
@@ -105,7 +107,7 @@ impl Prober<'_, '_> {
             if distortion < MAX_ORDINARY_DISTORTION_RATIO * codebook.get_mean_distortion() {
                 return false;
             }
-            if self.compute_distortion_factor(distortion) > 1.0 {
+            if distortion > MIN_DISTANT_DISTORTION_RATIO * codebook.get_mean_distortion() {
                 return true;
             }
         }
