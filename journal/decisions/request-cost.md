@@ -50,6 +50,12 @@ their CPUs; a later run at a lower rate had no failure. The machine was too busy
 | Three nodes | 1.11, 1.10, 1.12 | 1.23, 1.10, 1.02 |
 | Six nodes, 64 shards | 1.05, 1.06, 1.05 | 1.05, 1.16, 1.09 |
 
+**Those gains did not appear on an idle machine.** There, the release build of "Add strict mode, JWTs, distance matrices and sparse examples",
+which has only the first two changes, alternated with `27618b2`. On one and three nodes their ranges overlapped. Six nodes with 500,000 points
+were 10% slower: 443 to 501 unfiltered searches per CPU-second against 528 to 541, and 265 to 289 filtered ones against 311 to 338. The cause is
+unknown. With all changes and 500,000 points, simultaneous clusters on the shared machine gave 283 to 333 against 296 to 342, and no
+function's share rose by a percentage point.
+
 ## What did not work
 
 - **Huge pages for the whole heap.** Only a tenth of a small node's heap had them, so TLB misses were the first suspect. Collapsing the
