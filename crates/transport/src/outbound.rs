@@ -30,6 +30,8 @@ pub(crate) struct OutboundConnection {
     class: TrafficClass,
     sender: FrameSender,
     calls: Mutex<Calls>,
+    /// Held while a flush writes its calls, so that no cancellation precedes its request.
+    flush_lock: Mutex<()>,
     pub closed: CancellationToken,
 }
 
@@ -54,6 +56,7 @@ impl OutboundConnection {
             class,
             sender,
             calls: Mutex::default(),
+            flush_lock: Mutex::default(),
             closed: CancellationToken::new(),
         };
         (Arc::new(connection), writer)
@@ -151,10 +154,10 @@ impl OutboundConnection {
     }
 
     pub(crate) fn send_queued_calls(&self, max_response_delay: Duration) {
-        // The lock spans the writes, so that no cancellation precedes its request.
-        let mut calls = self.calls.lock();
+        let (_flush, mut calls) = (self.flush_lock.lock(), self.calls.lock());
         calls.is_flush_scheduled = false;
         let requests = Vec::from_iter(std::mem::take(&mut calls.queued).into_values());
+        drop(calls);
         for requests in requests.chunks(MAX_BATCH_CALL_COUNT) {
             let frame = encode_frame(&(Header::Batch { max_response_delay }, requests));
             (self.sender).send_frame(frame.expect("a batch is smaller than MAX_FRAME_BYTES"));
@@ -240,6 +243,8 @@ impl Drop for PendingCall<'_> {
         let is_sent = calls.queued.remove(&call_id).is_none();
         if calls.pending.remove(&call_id).is_some() && is_sent {
             calls.has_unconfirmed_traffic = true;
+            drop(calls);
+            let _flush = self.connection.flush_lock.lock();
             let frame =
                 encode_frame(&Header::Cancel { call_id }).expect("a header is serializable");
             self.connection.sender.queue_frame(frame);

@@ -372,6 +372,38 @@ fn slow_calls_leave_their_batch() {
     });
 }
 
+/// The handler occupies its thread for the duration, and then responds.
+#[derive(Serialize, Deserialize)]
+struct Scan(Duration);
+
+impl Rpc for Scan {
+    const NAME: &'static str = "test.scan";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = ();
+}
+
+#[test]
+fn batch_is_split_only_after_half_of_a_flush_interval() {
+    for (duration_ms, is_split) in [(5, false), (20, true)] {
+        run_with_endpoints(async |_, caller, callee| {
+            callee
+                .transport
+                .register_handler(async |_, Scan(duration)| {
+                    tokio::time::advance(duration).now_or_never();
+                });
+            exhaust_budget(&caller).await;
+            let request = Scan(Duration::from_millis(duration_ms));
+            let calls = (0..9).map(async |_| {
+                let call = caller.transport.call_in_batch(CALLEE_ID, &request, BUDGET);
+                call.await.unwrap();
+                Instant::now()
+            });
+            let end_times = join_all(calls).await;
+            assert_eq!(end_times[8] - end_times[0] >= request.0, is_split);
+        });
+    }
+}
+
 #[test]
 fn dropped_call_of_a_batch_aborts_only_its_handler() {
     run_with_endpoints(async |_, caller, callee| {
