@@ -15,4 +15,15 @@ node majority whose maps are not newer, or have the same parameters. The two maj
 stored by the old majority, so a responder whose newer map defines the majority differently does not count. Neither does one whose disk may be old.
 
 **Cost.** An update waits for a disk write on half of the nodes, and gets 504 after 20 s. Such a description sends one message to each
-node. Neither was timed. That message needs cluster version 4, so parameters can still be outdated at version 3.
+node. The description was not timed. That message needs cluster version 4, so parameters can still be outdated at version 3.
+
+The write is two serial syncs, of the map's file and of its directory. That is why an update takes longer than in 0.3.0 on throttled disks. These are medians
+of 24 updates on six nodes, with a debug build of 0.3.0:
+
+| Disk | 0.3.0 | `27618b2` |
+| --- | --- | --- |
+| Memory | 6.4 ms | 6.4 ms |
+| ext4 on a virtual disk | 6.5 ms | 9.2 ms |
+| Memory, with 10 ms added to each sync by `strace` | 13 ms | 33 ms |
+
+Overwriting one of two files in place would save one sync, but changes a stored format. It was not built.
