@@ -94,15 +94,31 @@ Wrong guesses: that scans are handed to the query pool, whose threads used no me
 
 | Question | Chosen | Before |
 | --- | --- | --- |
-| How many delegates? | One per 1,000 searches/s of the estimated total. From a latency of 50 ms, at least one per replica, so that no replica is idle. | By the searches in flight. Groups then dissolved when the latency rose, which raised the cost when it mattered most. |
+| How many delegates? | One per 500 searches/s of the estimated total. From a latency of 50 ms, at least one per replica, so that no replica is idle. | By the searches in flight. Groups then dissolved when the latency rose, which raised the cost when it mattered most. |
 | Which nodes? | The first ones from a rotating index, so that nodes with different estimates share all but the last. | Groups of a power of two, of which the last was small. |
 | A late delegate | A hedge to the next delegate, from the router's budget. After 500 ms, the node searches itself. | The node searched itself after 50 ms, at over twice the cost. |
 | The flush interval | 0.6 times the mean latency of a part, and at least 1 ms per read in flight, up to 8 ms. | 1.5 times that latency. It includes the wait and the frame's scans, about 0.9 intervals, so the interval grew to its maximum. |
 | When is a frame split? | After it has run for half an interval. | After any scan of over 500 µs, which cold caches make common. |
 
-A first version always had one delegate per replica, and measured its rate over 64 searches. On 32 idle vCPUs with 500,000 points and writes, it served
-84.1, 81.5 and 87.5 searches per CPU-second at 920 to 1,120 searches/s, against 67.7, 66.9 and 67.5 for `27618b2`. Its p99 was 23 to 25 ms, against 16 to 18. Three delegates
-with 330 searches/s each had only about two searches per frame. Nodes also took over 2 s to start delegating, so the rate is now known after eight searches.
+### Results
+
+32 idle vCPUs, the same 36 processes with 500,000 points, 940 to 1,190 filtered searches/s with writes, and three alternating runs per row. No request failed,
+and recall was 0.998 or more. The candidates also have [short vectors](short-query-vectors.md), shared majority rounds and filter columns, so the gains are not those of delegation alone.
+
+| Variant | Searches per CPU-second | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| `27618b2`, beside the next row | 67.7, 66.9, 67.5 | 6.8 | 16 to 18 |
+| Three delegates, with about 330 searches/s each | 84.1, 81.5, 87.5 | 13 to 15 | 23 to 25 |
+| `27618b2`, beside the next row | 64.5, 57.0, 66.2 | 7 to 8 | 14 to 37 |
+| One delegate for all (`7c0b440`) | 100.3, 88.3, 103.6 | 31 | 46 to 47 |
+
+Wrong guess: that one delegate would reach 140 at a p50 of 20 ms, as the figures of 10 busy vCPUs suggested. Its p99 leaves no margin to the bound of 50 ms.
+The chosen 500 searches/s per delegate give two delegates at this load. **That lies between the measured variants, and was not measured itself.** The goal of 290 is missed by a factor of three.
+
+On the 10 busy vCPUs, one binary with a temporary switch took 11.5 ms per search without delegation at 600 searches/s, and 7.2 ms with three delegates at 1,000.
+The changes of the flush interval and of the split were not separated.
+
+With the thresholds lowered so that clusters of three to six nodes delegate searches and majority rounds, the default seeds of the random simulation pass.
 
 ### Not built
 

@@ -14,8 +14,10 @@ use tokio::time::Instant;
 
 /// A cluster with fewer searches per second is nearly idle, and would only answer later.
 const MIN_TOTAL_RATE: f64 = 400.0;
-/// Keep a delegate within a link of 1 Gbit/s, and within a quarter of its CPU time.
-const MAX_DELEGATE_RATE: f64 = 1_000.0;
+/// The scans of a frame run one after another. At twice this rate, they take so long that the
+/// latency doubles, for a sixth less CPU time.
+const MAX_DELEGATE_RATE: f64 = 500.0;
+/// Keeps a delegate within about a quarter of its CPU time.
 const MAX_DELEGATE_RATE_PER_CORE: f64 = 250.0;
 /// With fewer nodes per delegate, the additional call costs as much as the larger frames save.
 const MIN_NODES_PER_DELEGATE: usize = 3;
@@ -163,10 +165,10 @@ mod tests {
 
     #[test]
     fn nodes_delegate_only_between_idle_and_full_frames() {
-        let search_rates = [1.0, 6.0, 80.0, 330.0, 667.0, f64::INFINITY];
+        let search_rates = [1.0, 6.0, 80.0, 165.0, 667.0, f64::INFINITY];
         for (core_count, latency_ms, expected) in [
-            (8, 20, [0, 1, 10, 40, 0, 0]),
-            (8, 50, [0, 3, 10, 40, 0, 0]),
+            (8, 20, [0, 1, 19, 40, 0, 0]),
+            (8, 50, [0, 3, 19, 40, 0, 0]),
             (1, 20, [0, 3, 38, 0, 0, 0]),
         ] {
             let topology = create_topology(0, core_count);
@@ -181,7 +183,7 @@ mod tests {
         for rotation_count in [0, 1, 115, 1_000] {
             let choices = Vec::from_iter((0..120).map(|own_index| {
                 let mut indexes = create_topology(own_index, 8).iterate_delegate_indexes(
-                    create_load(80.0, 20),
+                    create_load(40.0, 20),
                     ROTATION_INTERVAL * rotation_count,
                 );
                 indexes.next().unwrap()
