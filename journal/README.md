@@ -18,6 +18,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The baseline](decisions/baseline.md)
 - [How the benchmark measures and checks](decisions/benchmark-method.md)
 - [Bounding what one log entry does](decisions/bounded-writes.md)
+- [One class of bulk CPU work](decisions/bulk-cpu-class.md)
 - [Bulk I/O pacing](decisions/bulk-io-pacing.md)
 - [The duration of CI](decisions/ci-duration.md)
 - [A budget of codes for hard queries](decisions/code-budget.md)
@@ -29,6 +30,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A deletion under a text index failed all searches of its collection](decisions/deferred-posting-removal.md)
 - [A deletion needs a proof](decisions/deletion-needs-proof.md)
 - [Checkpoints and restores in the disk account](decisions/disk-account.md)
+- [One disk cost model](decisions/disk-cost-model.md)
 - [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
 - [Extensible formats for shard data](decisions/extensible-data-formats.md)
 - [Defects found by the scripted fault tests](decisions/failure-catalog.md)
@@ -54,8 +56,10 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The metadata group survives a rack and one more node](decisions/metadata-group-size.md)
 - [A migration pass locks its target](decisions/migration-lock.md)
 - [Migration from Qdrant](decisions/migration.md)
+- [A million lists](decisions/million-lists.md)
 - [No node serves below cluster version 3](decisions/minimum-cluster-version.md)
 - [Metrics, events and the console](decisions/monitoring.md)
+- [The first reads of a new replica](decisions/new-replica-reads.md)
 - [Splitting the `node` crate](decisions/node-crate-split.md)
 - [One write ended all its replicas, and again at every start](decisions/node-wide-working-memory.md)
 - [Telling an old disk from a restart](decisions/old-disks.md)
@@ -66,6 +70,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Refusing requests under overload](decisions/overload.md)
 - [Partitioned postings](decisions/partitioned-postings.md)
 - [Every local user could read the data](decisions/private-files.md)
+- [A probe budget for the whole collection](decisions/probe-budget.md)
 - [A plan per query, and no work per row or list](decisions/probe-plans.md)
 - [Independent check of the promises](decisions/promise-check.md)
 - [Converting two protocols into one model](decisions/protocol-conversion.md)
@@ -412,6 +417,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [An aborted fill started again](bugs/transfers/aborted-fill-restarted.md)
 - [Rebuilds that could not finish blocked those that could](bugs/transfers/blocked-rebuilds-kept-their-slots.md)
 - [A node in a crash loop was never rebuilt](bugs/transfers/crash-loop-prevented-rebuilds.md)
+- [A rack drained node by node overloaded the cluster](bugs/transfers/drain-splits-replica-sets.md)
 - [A drop waited for a verification that nobody ran](bugs/transfers/drop-awaited-obsolete-verification.md)
 - [A drop delayed the rebuild of its shard](bugs/transfers/drop-delayed-rebuild.md)
 - [A drop kept a replica with undetected damage](bugs/transfers/drop-kept-undetected-damage.md)
@@ -473,7 +479,6 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Pacing a write flood for a restarted replica](not-shipped/catch-up-pacing.md)
 - [Training, distributing and replacing codebooks](not-shipped/codebook-lifecycle.md)
 - [The cost of a filter in one part of a search](not-shipped/filter-cost.md)
-- [A million lists](not-shipped/million-lists.md)
 - [Refusing requests under overload](not-shipped/overload.md)
 - [Batching the parts of reads](not-shipped/part-batching.md)
 - [Independent check of the promises](not-shipped/promise-check.md)

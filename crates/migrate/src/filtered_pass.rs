@@ -26,7 +26,7 @@ impl Migration {
         let (lock, marker) = (lock.zip(target_info.and_then(Marker::from_info)))
             .filter(|(lock, marker)| marker.verified_tokens.contains(&lock.token))
             .with_context(|| format!(
-                "--filter requires that {:?} has stayed locked since a full pass ended. Run a pass with --keep-lock and without --filter first",
+                "--filter requires that {:?} has stayed locked since a full pass succeeded. Run a pass with --keep-lock and without --filter first",
                 target.get_location()
             ))?;
         let mut state = PassState::new(source_location.clone(), target.get_location(), true);

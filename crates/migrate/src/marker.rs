@@ -21,7 +21,7 @@ pub struct Marker {
     /// The payload indexes that `migrate` has left. While it changes them, both the old and the new ones.
     #[serde(default)]
     pub index_versions: Vec<IndexSchemas>,
-    /// If the lock has one of these tokens, a full pass has ended under it, or under the locks that it
+    /// If the lock has one of these tokens, a full pass has succeeded under it, or under the locks that it
     /// has replaced without a gap. The target then has no write of another client.
     #[serde(default)]
     pub verified_tokens: Vec<MigrationToken>,

@@ -265,6 +265,7 @@ impl Migration {
             let ranges = synchronizer.list_ranges(filter, start_id);
             ranges.map_ok(|(range, ids)| (range, Some(ids)))
         };
+        let is_filtered = matches!(scope, WriteScope::Matches(_));
         match scope {
             WriteScope::RemainingIds => {
                 let ranges = list_ranges(&Value::Null, next_offset);
@@ -291,7 +292,10 @@ impl Migration {
         let mut state = writer.state.lock().await;
         Marker::update_in_target(target, state.pass_id, |marker| {
             (marker.pass_id, marker.digest) = (None, state.digest);
-            marker.verified_tokens = vec![target.get_token()];
+            // No filter selects what an incomplete full pass has missed.
+            if is_filtered || state.summary.check_completeness().is_ok() {
+                marker.verified_tokens = vec![target.get_token()];
+            }
         })
         .await?;
         std::fs::remove_file(&options.state_file)?;

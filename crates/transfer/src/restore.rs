@@ -156,9 +156,13 @@ impl RestoreInstaller {
                 collection.config.vectors
             )));
         }
+        // The files keep the columns of their time, even if the new manifest does not show that.
+        let has_released_files = has_positional_encoding(&manifest);
         let manifest =
             manifest.into_schema(&collection.config.vectors, collection.get_schema_version());
-        if map.cluster_version < ClusterVersion::V4 && !has_positional_encoding(&manifest) {
+        if map.cluster_version < ClusterVersion::V4
+            && !(has_released_files && has_positional_encoding(&manifest))
+        {
             return Err(Error::InvalidInput(format!(
                 "The snapshot of a collection whose vector names have changed needs cluster version {}, but the cluster has version {}",
                 ClusterVersion::V4,

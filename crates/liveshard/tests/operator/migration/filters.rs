@@ -11,6 +11,7 @@ use tokio::{runtime::Handle, task::block_in_place};
 use super::{
     assert_collections_are_equal, format_command,
     locks::{UNLOCK_COMMAND, assert_lock_error, fetch_status},
+    mock_qdrant::MockQdrant,
     run_pass, start_proxy,
 };
 use crate::Harness;
@@ -150,6 +151,18 @@ async fn lock_of_an_unfinished_full_pass_allows_no_filter() {
     harness.assert_command_fails(&command, "--unlock").await;
     harness
         .assert_command_fails(&filtered_command, LOCK_ERROR)
+        .await;
+}
+
+#[tokio::test]
+async fn full_pass_of_a_stale_source_allows_no_filter() {
+    let harness = Harness::start_cluster(1).await;
+    let command = MockQdrant::new(&[20, 30]).start_server().await + " --source-lag-timeout 0s";
+    harness
+        .assert_command_fails(&format!("{command} --keep-lock"), "replicas differ by 10")
+        .await;
+    harness
+        .assert_command_fails(&format!("{command} {FILTER_FLAGS}"), LOCK_ERROR)
         .await;
 }
 
