@@ -86,9 +86,11 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Filling new nodes, rebalancing and maintenance](decisions/rebalancing.md)
 - [Latency and rate during a rebuild](decisions/rebuild-latency.md)
 - [Queries with few nonzero coordinates had a recall of 0.86](decisions/recall-of-sparse-queries.md)
+- [Waiting for records that are not cached](decisions/record-reads.md)
 - [Each metadata recovery has a random id](decisions/recovery-history.md)
 - [Health includes lag](decisions/replica-lag.md)
 - [Replica placement](decisions/replica-placement.md)
+- [The CPU cost of one request on small clusters](decisions/request-cost.md)
 - [Isolating expensive requests](decisions/request-isolation.md)
 - [Waits after a restart that stay](decisions/restart-waits.md)
 - [The baseline of the `backup` benchmark](decisions/restore-benchmark-baseline.md)
