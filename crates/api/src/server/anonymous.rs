@@ -284,7 +284,11 @@ mod tests {
     async fn young_connections_are_not_closed_at_the_memory_limit() {
         let directory = tempfile::tempdir().unwrap();
         let mut clients = AnonymousClients::new(&Runtime::from_host(directory.path()).unwrap());
-        Arc::get_mut(&mut clients).unwrap().max_connection_count = 300;
+        let limits = Arc::get_mut(&mut clients).unwrap();
+        (
+            limits.guaranteed_connection_count,
+            limits.max_connection_count,
+        ) = (300, 300);
         let start_time = Instant::now();
         let connections =
             Vec::from_iter((0..301).map(|_| clients.register_connection(true, false)));
