@@ -30,7 +30,7 @@ def misspell_text(text: str, generator: random.Random) -> str:
     """Delete, insert, replace or transpose one character of a text of at least three."""
     index = generator.randrange(1, len(text) - 1)
     letter = generator.choice(string.ascii_lowercase)
-    first, second = text[index : index + 2]
+    first, second = text[index], text[index + 1]
     edit = generator.choice([second, letter + first + second, letter + second, second + first])
     return text[:index] + edit + text[index + 2 :]
 
