@@ -54,6 +54,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [One memory account per node](decisions/memory-account.md)
 - [Memory per point](decisions/memory.md)
 - [The metadata group survives a rack and one more node](decisions/metadata-group-size.md)
+- [A migration pass with a filter](decisions/migration-filter.md)
 - [A migration pass locks its target](decisions/migration-lock.md)
 - [Migration from Qdrant](decisions/migration.md)
 - [A million lists](decisions/million-lists.md)
@@ -117,6 +118,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Text analysis, scoring and keyword prefixes](decisions/text-indexes.md)
 - [The CPU time and the network queue of a transfer](decisions/transfer-cpu-and-network.md)
 - [The priority of rebuilds, and the slots of a rebalance](decisions/transfer-priority.md)
+- [Geo counts and facets](decisions/untuned-reads.md)
 - [Correcting how filters read values](decisions/value-rules.md)
 - [Recall where the codebook or the codes are imprecise](decisions/vector-error-bounds.md)
 - [Adding and removing vector names](decisions/vector-names.md)
