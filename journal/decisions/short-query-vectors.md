@@ -37,3 +37,4 @@ nodes. An exact search of the same point can differ by the error above. A distan
 
 The change of the CPU time was within the noise. With these sizes, a search of 40 nodes takes about 130 kB instead of 170, **twice the goal of 65 kB**. Its 40 probe
 plans are 76 kB of that: each holds 16-bit levels of the projected query, and 6 to 7 bytes per list.
+Among 10 million points, plans are longer: [a row of 40 machines](row-of-machines.md) sent 220 kB per unfiltered search, and 440 kB with filters.
