@@ -56,3 +56,10 @@ their own arena. The two changes were not measured separately. With the blocks, 
 - Leaves of 126 and 254 elements. With its reference counts, a leaf of 1 or 2 KiB falls into a size class that
   is a quarter larger, which costs 16 bytes per point. Every lookup would need a division by a constant.
 - Narrow columns for fields with few distinct values, which would save up to 21 bytes for the benchmark's fields.
+
+## Huge pages on a small node
+
+`points_fill_memory.py` ended a node of 384 MiB in one of ten runs, 8,000 points before its limit. The kernel's report showed 399 MB of anonymous pages, but only
+278 MB were mapped, and the node measures only those. The likely rest is the freed parts of huge pages, which stay charged until the kernel splits them.
+Below 1 GiB, a node now uses no huge pages. Counting those parts instead could refuse inserts for memory that the kernel would free under pressure. Larger nodes have the same
+blind spot, with more room for it.
