@@ -32,6 +32,9 @@ each, on a machine that other work also used. Figures are MiB/s, including the c
 `SCHED_IDLE` was the plan, because a waking thread preempts it at once. But it also yields to every other process of its cgroup, and an unprivileged
 thread cannot leave that policy, so no deadline could rescue a starved transfer. The gate costs a foreground thread at most one slice instead.
 
+With a quota of one CPU per node and 800 searches per second, a replica of 380 MiB moved at 117, 218 and 204 MiB/s instead of 9, 10 and 8. The
+kernel throttled the four nodes in 0, 1 and 1 periods of a transfer, and in none before.
+
 On an idle machine, in `replace-rack-capped`, the copy's seconds had a search p99 of 10 to 16 ms, and the transfers took 8 s at 77% and 80% of the
 spare bandwidth. With the three limits these were 12 to 17 ms, and 8 to 9 s at 74% and 76%. Each is two runs, without their first and last second.
 

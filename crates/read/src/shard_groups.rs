@@ -8,8 +8,13 @@ use liveshard_query::{GroupedViews, ShardOrigin, ViewOrigin, Views};
 use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, Shard};
 
+fn is_same_group(left: &Shard, right: &Shard) -> bool {
+    left.replicas.len() == right.replicas.len()
+        && (left.replicas.iter()).all(|replica| right.find_replica(replica.node_id).is_some())
+}
+
 pub(crate) fn has_several_groups(collection: &Collection) -> bool {
-    (collection.shards.iter()).any(|shard| !shard.has_same_nodes(&collection.shards[0]))
+    (collection.shards.iter()).any(|shard| !is_same_group(&collection.shards[0], shard))
 }
 
 /// Loads a view of each of `replicas`. They form one group if the map has no `collection`.
@@ -26,7 +31,7 @@ pub(crate) fn load_grouped_views(
         let group = (groups.iter_mut()).rfind(|(first, _)| {
             first
                 .zip(shard)
-                .is_none_or(|(first, shard)| first.has_same_nodes(shard))
+                .is_none_or(|(first, shard)| is_same_group(first, shard))
         });
         match group {
             Some((_, members)) => members.push(replica),

@@ -6,7 +6,6 @@ mod local_data;
 mod map_confirmation;
 mod map_reads;
 mod name_resolution;
-mod new_replicas;
 mod peer_calls;
 mod read_router;
 mod replica_lags;

@@ -9,8 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    kept_covers::KeptCovers, new_replicas::NewReplicas, replica_lags::omit_lagging_replicas,
-    replica_weights::choose_candidate,
+    kept_covers::KeptCovers, replica_lags::omit_lagging_replicas, replica_weights::choose_candidate,
 };
 
 /// From this many nodes per read, messages and the slowest node matter more than scan time.
@@ -69,7 +68,6 @@ struct RouterState {
     /// A node without pending reads or a penalty has no entry.
     loads: BTreeMap<NodeId, NodeLoad>,
     covers: KeptCovers,
-    new_replicas: NewReplicas,
     /// A Weyl sequence: a plain counter would correlate with the number of choices per read.
     rotation: u32,
     mean_latency: Duration,
@@ -147,14 +145,11 @@ impl ReadRouter {
         if is_wide {
             self.state.lock().covers.refresh_snapshot(Instant::now());
         }
-        let deferred = self.state.lock().new_replicas.select_deferred(collection);
         let mut assignments: Vec<Assignment> = Vec::new();
         for &shard_id in shard_ids {
-            let shard = &collection.shards[shard_id.0 as usize];
-            let is_deferred = |node_id| deferred.contains_replica(shard, node_id);
-            let replicas =
-                (shard.replicas.iter()).filter(|replica| !is_excluded(replica.node_id, shard_id));
-            let node_ids = omit_lagging_replicas(&self.transport, replicas, is_deferred);
+            let replicas = (collection.shards[shard_id.0 as usize].replicas.iter())
+                .filter(|replica| !is_excluded(replica.node_id, shard_id));
+            let node_ids = omit_lagging_replicas(&self.transport, replicas);
             let chosen = assignments.iter_mut().find(|assignment| {
                 node_ids
                     .clone()

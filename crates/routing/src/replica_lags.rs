@@ -5,17 +5,13 @@ use liveshard_shard_map::Replica;
 use liveshard_transport::Transport;
 
 /// Returns the nodes of the `replicas` that should get reads. These include the lagging ones if no
-/// other is responsive, as during a long command, which delays all replicas alike. A replica whose
-/// node `is_deferred` counts as lagging.
+/// other is responsive, as during a long command, which delays all replicas alike.
 pub(crate) fn omit_lagging_replicas<'a>(
     transport: &'a Transport,
     replicas: impl Iterator<Item = &'a Replica> + Clone,
-    is_deferred: impl Fn(NodeId) -> bool + Copy,
 ) -> impl Iterator<Item = NodeId> + Clone {
-    let is_current = move |replica: &&Replica| {
-        transport.get_replica_lag(replica.replica_id) < ReplicaLag::ANNOUNCED
-            && !is_deferred(replica.node_id)
-    };
+    let is_current =
+        |replica: &&Replica| transport.get_replica_lag(replica.replica_id) < ReplicaLag::ANNOUNCED;
     let is_responsive =
         |replica: &Replica| transport.get_peer_status(replica.node_id).is_responsive();
     let omits_replicas = !replicas.clone().all(|replica| is_current(&replica))

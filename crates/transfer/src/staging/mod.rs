@@ -8,7 +8,6 @@
 //!   `replicas/<replica_id>/` before the replica is opened.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
@@ -257,13 +256,9 @@ impl Staging {
     }
 
     /// Puts the files of earlier manifests first, because a merge will soon replace most new ones.
-    /// Small files are last, so that the indexes and payloads are still cached when the replica opens.
     fn sort_by_age(&self, files: &mut [FileDescriptor]) {
         let mut positions = self.file_positions.lock();
-        files.sort_by_key(|file| {
-            let position = positions.get(&file.hash).copied();
-            (position.unwrap_or(usize::MAX), Reverse(file.size_bytes))
-        });
+        files.sort_by_key(|file| positions.get(&file.hash).copied().unwrap_or(usize::MAX));
         *positions = files.iter().map(|file| file.hash).zip(0..).collect();
     }
 

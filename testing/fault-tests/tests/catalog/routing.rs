@@ -70,42 +70,6 @@ fn reads_writes_and_failover_continue_without_a_metadata_quorum() {
     });
 }
 
-#[test]
-fn moved_replica_gets_a_growing_share_of_the_reads() {
-    Layout::new(4, 1).run_scenario(async |scenario| {
-        let ([source], target) = (
-            scenario.get_replica_hosts(),
-            &scenario.list_spare_hosts(0)[0],
-        );
-        let replica_move = scenario.plan_move_between(&source, target);
-        // A coordinator prefers its own replica, so it would serve all of these reads.
-        let send_reads = async |count| {
-            for _ in 0..count {
-                scenario.workload.count_keys(target, None).await.unwrap();
-            }
-        };
-        let probe = Probe::count_on_hosts([target], "node.read_views");
-        let hold = replica_move.start_and_hold("transfer.complete").await;
-        send_reads(1).await;
-        drop(hold);
-        while !scenario.has_replica(target) || replica_move.is_in_progress() {
-            send_reads(1).await;
-        }
-        let count_local_reads = async || {
-            let initial_count = probe.get_hit_count();
-            send_reads(40).await;
-            probe.get_hit_count() - initial_count
-        };
-        let first_count = count_local_reads().await;
-        sleep_seconds(3.0).await;
-        let later_count = count_local_reads().await;
-        assert!(
-            2 * first_count < later_count,
-            "{first_count}, {later_count}"
-        );
-    });
-}
-
 async fn bind_alias(host: &Host, collection_name: &str) {
     let alias = Alias {
         alias_name: "current".into(),
