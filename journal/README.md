@@ -60,7 +60,6 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A million lists](decisions/million-lists.md)
 - [No node serves below cluster version 3](decisions/minimum-cluster-version.md)
 - [Metrics, events and the console](decisions/monitoring.md)
-- [The first reads of a new replica](decisions/new-replica-reads.md)
 - [Splitting the `node` crate](decisions/node-crate-split.md)
 - [One write ended all its replicas, and again at every start](decisions/node-wide-working-memory.md)
 - [Telling an old disk from a restart](decisions/old-disks.md)
@@ -483,6 +482,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Pacing a write flood for a restarted replica](not-shipped/catch-up-pacing.md)
 - [Training, distributing and replacing codebooks](not-shipped/codebook-lifecycle.md)
 - [The cost of a filter in one part of a search](not-shipped/filter-cost.md)
+- [The first reads of a new replica](not-shipped/new-replica-reads.md)
 - [Refusing requests under overload](not-shipped/overload.md)
 - [Batching the parts of reads](not-shipped/part-batching.md)
 - [Independent check of the promises](not-shipped/promise-check.md)

@@ -20,7 +20,7 @@ Before that, it had read its index files back from the disk, because the vectors
 | **Raise the replica's share over 3 s** | The other two replicas serve up to 1.5 times their searches meanwhile, so the ramp is short. |
 
 Each coordinator notes when its reads last saw the running transfer, so the ramp needs no message and no field in the map. It defers all
-shards of a group together, because a group that two nodes serve can return other candidates ([stable-pages.md](stable-pages.md)). A deferred
+shards of a group together, because a group that two nodes serve can return other candidates ([stable-pages.md](../decisions/stable-pages.md)). A deferred
 replica is used if no other is responsive.
 
 ## Result
