@@ -164,7 +164,7 @@ impl RestoreInstaller {
             && !(has_released_files && has_positional_encoding(&manifest))
         {
             return Err(Error::InvalidInput(format!(
-                "The snapshot of a collection whose vector names have changed needs cluster version {}, but the cluster has version {}",
+                "The snapshot has changed vector names or a manifest of a later format, so it needs cluster version {}, but the cluster has version {}",
                 ClusterVersion::V4,
                 map.cluster_version
             )));

@@ -10,12 +10,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use liveshard_model::{PointId, Result};
 use liveshard_runtime::{Pool, Runtime};
-use roaring::{RoaringBitmap, RoaringTreemap};
+use roaring::RoaringTreemap;
 use serde::Serialize;
 
 use super::{
     Manifest,
     manifest::ColumnEntry,
+    obsolete_rows::ObsoleteRows,
     row_table::{POINT_FORMAT, PointFile, TableKey},
     validation::check_invariant,
 };
@@ -188,16 +189,19 @@ impl CheckpointReader {
     ) -> Result<T> {
         let add_point = Arc::new(add_point);
         let files = self.manifest.row_tables.get(&TableKey::Points);
-        for (hash, obsolete_rows) in files.cloned().unwrap_or_default() {
+        let mut obsolete_rows = ObsoleteRows::new(&self.manifest, &TableKey::Points);
+        for (hash, listed_rows) in files.cloned().unwrap_or_default().into_iter().rev() {
+            obsolete_rows.start_file(listed_rows);
             let content = (self.read_suffix)(self.manifest.find_file(hash)?, 0).await?;
             let (add_point, columns) = (add_point.clone(), self.manifest.list_columns());
             let add_file = move || {
-                for point in decode_points(&content, &obsolete_rows, &columns)? {
+                for point in decode_points(&content, &mut obsolete_rows, &columns)? {
                     add_point(&mut value, point);
                 }
-                Ok::<_, std::io::Error>(value)
+                Ok::<_, std::io::Error>((value, obsolete_rows))
             };
-            value = (self.runtime.run_blocking(Pool::Background, add_file)).await?;
+            (value, obsolete_rows) =
+                (self.runtime.run_blocking(Pool::Background, add_file)).await?;
         }
         Ok(value)
     }
@@ -220,9 +224,9 @@ fn has_point_contents(digest: &Digest, earlier_digest: &Digest, id: &PointId) ->
 
 fn decode_points(
     content: &Bytes,
-    obsolete_rows: &RoaringBitmap,
+    obsolete_rows: &mut ObsoleteRows,
     entries: &[ColumnEntry],
-) -> std::io::Result<impl Iterator<Item = PointEntry>> {
+) -> std::io::Result<impl Iterator<Item = PointEntry> + use<>> {
     let mut file: PointFile = POINT_FORMAT.decode_value(content)?;
     check_invariant(
         file.vectors.len() <= entries.len(),
@@ -233,7 +237,9 @@ fn decode_points(
         vectors.retain(|_| entry.name.is_some());
     }
     let columns = Vec::from_iter(file.vectors.into_iter().map(BTreeMap::from_iter));
-    let points = (file.points.into_iter()).filter(|(row, ..)| !obsolete_rows.contains(*row));
+    (file.points).retain(|&(row, ..)| !obsolete_rows.is_obsolete(row));
+    obsolete_rows.finish_file(&file.points.iter().map(|&(row, ..)| row).collect());
+    let points = file.points.into_iter();
     Ok(points.map(move |(row, id, version, payload_sequence)| {
         let vector_sequences = columns.iter().map(|column| column.get(&row).copied());
         PointEntry {

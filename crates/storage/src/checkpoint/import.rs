@@ -4,17 +4,18 @@ use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc,
 
 use bytes::Bytes;
 use liveshard_model::{
-    ContentHash, Distance, Error, Payload, Result, SparseVector, VectorName, VectorParams,
-    compute_norm, limits,
+    ClusterVersion, ContentHash, Distance, Error, Payload, Result, SparseVector, VectorName,
+    VectorParams, compute_norm, limits,
 };
 use liveshard_runtime::BulkClass;
 use tokio::{sync::Notify, time::timeout};
 
 use super::{
-    Manifest,
-    import_memory::{ImportMemory, reserve_replica_memory},
+    Checkpoint, Manifest,
+    import_memory::{DECODED_SIZE_FACTOR, ImportMemory, reserve_replica_memory},
     index_check::remove_inconsistent_indexes,
     loader::{IndexErrorPolicy, find_stored_codebooks, load_checkpoint, reference_files},
+    row_table::{POINT_FORMAT, PointFile, TableKey},
     validation::check_invariant,
 };
 use crate::{
@@ -120,6 +121,9 @@ pub async fn prepare_import(
     validate_codebooks(&manifest, &codebooks, current_codebooks)?;
     let directory = FileDirectory::new(&context.runtime, path, &context.options);
     let checkpoint = reference_files(&directory, manifest, codebooks);
+    if context.runtime.get_cluster_version() < ClusterVersion::V4 {
+        require_all_columns(context, &checkpoint).await?;
+    }
     let policy = IndexErrorPolicy::Recompute;
     let replica = load_checkpoint(context.clone(), directory, checkpoint, policy).await?;
     let result = match validate_points(&replica, id_hashes, &Notify::new()).await {
@@ -128,6 +132,29 @@ pub async fn prepare_import(
     };
     context.runtime.get_reclaimer().enqueue_drop(replica);
     result
+}
+
+/// A point file lacks the columns that were added after it, which releases up to 0.3.0 cannot load.
+/// The manifest does not show that once the points have been restored into a new collection.
+async fn require_all_columns(context: &StorageContext, checkpoint: &Checkpoint) -> Result<()> {
+    let (manifest, key) = (&checkpoint.manifest, TableKey::Points);
+    let hashes = manifest.row_tables.get(&key).into_iter().flatten();
+    for file in hashes.filter_map(|(hash, _)| checkpoint.files.get(hash)) {
+        let byte_count = (file.get_descriptor().size_bytes).saturating_mul(DECODED_SIZE_FACTOR);
+        let _reservation = context.file_memory.reserve_bytes(byte_count).await;
+        let count_columns = |content: Bytes| {
+            (POINT_FORMAT.decode_value(&content)).map(|file: PointFile| file.vectors.len())
+        };
+        if file.decode_content(count_columns).await? < manifest.list_columns().len() {
+            return Err(Error::InvalidInput(format!(
+                "The snapshot has points from before the addition of a vector name, which need \
+                 cluster version {}, but the cluster has version {}. Finish the upgrade first",
+                ClusterVersion::V4,
+                context.runtime.get_cluster_version()
+            )));
+        }
+    }
+    Ok(())
 }
 
 async fn load_codebooks(

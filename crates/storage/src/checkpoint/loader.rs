@@ -17,6 +17,7 @@ use super::{
     Checkpoint, DECODED_SIZE_FACTOR, MANIFEST_FILE_NAME, Manifest,
     field_file::decode_field_file,
     manifest::{ExtentContent, LogEntry},
+    obsolete_rows::{FileEntry, ObsoleteRows},
     row_table::{
         POINT_FORMAT, PointFile, RowFile, RowTables, TableKey, compute_row_weight,
         compute_sparse_weight,
@@ -41,7 +42,7 @@ const FIELD_BATCH_WEIGHT: u64 = 1 << 18;
 type LoadedTable<T> = (TableKey, Vec<RowFile>, T);
 
 /// Adds the rows of one file to a value, except the obsolete ones, and returns them.
-type FileLoader<T, E> = fn(&mut T, Bytes, &RoaringBitmap) -> Result<RoaringBitmap, E>;
+type FileLoader<T, E> = fn(&mut T, Bytes, &mut ObsoleteRows) -> Result<RoaringBitmap, E>;
 
 /// How to treat a posting file or a field file that cannot be loaded.
 #[derive(Clone, Copy)]
@@ -306,41 +307,40 @@ async fn load_table<T: Send + 'static, E: ToString + 'static>(
     context: &StorageContext,
     checkpoint: &Checkpoint,
     key: TableKey,
-    mut value: T,
+    value: T,
     load_file: FileLoader<T, E>,
 ) -> Result<LoadedTable<T>> {
+    let mut state = (value, ObsoleteRows::new(&checkpoint.manifest, &key));
     let mut row_files = Vec::new();
-    for entry in checkpoint
-        .manifest
-        .row_tables
-        .get(&key)
-        .cloned()
-        .unwrap_or_default()
-    {
+    let entries = checkpoint.manifest.row_tables.get(&key).cloned();
+    for entry in entries.unwrap_or_default().into_iter().rev() {
         let row_file;
-        (value, row_file) = load_row_file(context, checkpoint, entry, value, load_file).await?;
+        (state, row_file) = load_row_file(context, checkpoint, entry, state, load_file).await?;
         row_files.push(row_file);
     }
-    Ok((key, row_files, value))
+    row_files.reverse();
+    Ok((key, row_files, state.0))
 }
 
 async fn load_row_file<T: Send + 'static, E: ToString + 'static>(
     context: &StorageContext,
     checkpoint: &Checkpoint,
-    (hash, obsolete_rows): (ContentHash, RoaringBitmap),
-    mut value: T,
+    (hash, listed_rows): FileEntry,
+    (mut value, mut obsolete_rows): (T, ObsoleteRows),
     load_file: FileLoader<T, E>,
-) -> Result<(T, RowFile)> {
+) -> Result<((T, ObsoleteRows), RowFile)> {
     let stored_file = find_listed_file(checkpoint, hash)?;
     let file = stored_file.clone();
     let decode = move |content| {
+        obsolete_rows.start_file(listed_rows);
+        let valid_rows = load_file(&mut value, content, &mut obsolete_rows)?;
         let row_file = RowFile {
             file,
-            valid_rows: load_file(&mut value, content, &obsolete_rows)?,
-            obsolete_rows,
+            obsolete_rows: obsolete_rows.finish_file(&valid_rows),
+            valid_rows,
             mean_row_weight: 1.0,
         };
-        Ok::<_, E>((value, row_file))
+        Ok::<_, E>(((value, obsolete_rows), row_file))
     };
     let byte_count = (stored_file.get_descriptor().size_bytes).saturating_mul(DECODED_SIZE_FACTOR);
     let _reservation = context.file_memory.reserve_bytes(byte_count).await;
@@ -350,11 +350,10 @@ async fn load_row_file<T: Send + 'static, E: ToString + 'static>(
 fn load_point_file(
     view: &mut View,
     content: Bytes,
-    obsolete_rows: &RoaringBitmap,
+    obsolete_rows: &mut ObsoleteRows,
 ) -> io::Result<RoaringBitmap> {
     let mut file: PointFile = POINT_FORMAT.decode_value(&content)?;
-    file.points
-        .retain(|(row, ..)| !obsolete_rows.contains(*row));
+    (file.points).retain(|&(row, ..)| !obsolete_rows.is_obsolete(row));
     let rows: RoaringBitmap = file.points.iter().map(|(row, ..)| *row).collect();
     let points = file.points.iter();
     check_invariant(
@@ -376,7 +375,7 @@ fn load_point_file(
         if view.columns[column_index].is_removed {
             continue;
         }
-        vectors.retain(|(row, _)| !obsolete_rows.contains(*row));
+        vectors.retain(|&(row, _)| !obsolete_rows.is_obsolete(row));
         let vector_rows = vectors.iter().map(|&(row, _)| row);
         check_invariant(
             vector_rows.clone().all(|row| rows.contains(row)),
@@ -413,7 +412,7 @@ async fn load_field_table(
     let Some((key, mut files, (builder, _, weights, _))) = policy.filter_result(result)? else {
         return Ok(None);
     };
-    for (file, weight) in files.iter_mut().zip(weights) {
+    for (file, weight) in files.iter_mut().rev().zip(weights) {
         file.mean_row_weight = weight as f64 / file.valid_rows.len().max(1) as f64;
     }
     let index = (context.runtime).run_blocking(Pool::Background, move || builder.into_index());
@@ -429,13 +428,13 @@ fn load_field_file(
         Arc<TermBudget>,
     ),
     content: Bytes,
-    obsolete_rows: &RoaringBitmap,
+    obsolete_rows: &mut ObsoleteRows,
 ) -> io::Result<RoaringBitmap> {
     let (mut rows, mut file_weight) = (RoaringBitmap::new(), 0);
     let (mut reservations, mut batch_end_weight) = (Vec::new(), FIELD_BATCH_WEIGHT);
     for entry in decode_field_file(&content, builder.get_field_type())? {
         let (row, mut values) = entry?;
-        if obsolete_rows.contains(row) {
+        if obsolete_rows.is_obsolete(row) {
             continue;
         }
         check_invariant(
@@ -474,9 +473,9 @@ async fn load_posting_table<I: Clone + Send + 'static, S: Send + 'static, E: ToS
 ) -> Result<LoadedTable<Vec<S>>> {
     let (mut row_files, mut segments) = (Vec::new(), Vec::new());
     for entry in &checkpoint.manifest.row_tables[key] {
-        let value = (input.clone(), Vec::new());
+        let value = ((input.clone(), Vec::new()), ObsoleteRows::default());
         let result = load_row_file(context, checkpoint, entry.clone(), value, load_file).await;
-        if let Some(((_, file_segments), row_file)) = policy.filter_result(result)?
+        if let Some((((_, file_segments), _), row_file)) = policy.filter_result(result)?
             && !file_segments.is_empty()
         {
             segments.extend(file_segments);
@@ -489,9 +488,10 @@ async fn load_posting_table<I: Clone + Send + 'static, S: Send + 'static, E: ToS
 fn load_posting_file(
     (runtime, segments): &mut (Runtime, Vec<Arc<Segment>>),
     content: Bytes,
-    obsolete_rows: &RoaringBitmap,
+    obsolete_rows: &mut ObsoleteRows,
 ) -> Result<RoaringBitmap, FormatError> {
     let mut postings = PostingSegment::from_bytes(content)?;
+    let obsolete_rows = obsolete_rows.get_listed_rows();
     // An obsolete row may have been reused for another point.
     if !obsolete_rows.is_empty() {
         postings = PostingSegment::merge_segments(&[&postings], |row| !obsolete_rows.contains(row));
@@ -504,14 +504,14 @@ fn load_posting_file(
 fn load_sparse_file(
     (budget, parts): &mut (Arc<TermBudget>, Vec<Part>),
     content: Bytes,
-    obsolete_rows: &RoaringBitmap,
+    obsolete_rows: &mut ObsoleteRows,
 ) -> io::Result<RoaringBitmap> {
     let mut reservation = budget.create_load_reservation();
     if !reservation.try_cover_bytes(content.len() as u64) {
         return Ok(RoaringBitmap::new());
     }
     let mut part = Part::new(liveshard_sparse_index::Segment::from_bytes(&content)?);
-    for row in obsolete_rows {
+    for row in obsolete_rows.get_listed_rows() {
         part.remove_row(row);
     }
     let rows = part.iterate_live_rows().collect();

@@ -37,8 +37,10 @@ pub struct Manifest {
     pub(super) indexed_fields: BTreeMap<JsonPath, FieldType>,
     /// Indexed by log number.
     pub(super) logs: Vec<LogEntry>,
-    /// Each file with the rows of it that have since been changed or removed.
+    /// Each file with the rows of it that have since been changed or removed, except the implied ones.
     pub(super) row_tables: BTreeMap<TableKey, Vec<(ContentHash, RoaringBitmap)>>,
+    /// Since cluster version 4. Rows of the files that are not live. See `obsolete_rows.rs`.
+    pub(super) removed_rows: Option<RoaringBitmap>,
     /// Since cluster version 4. Empty if the columns are those of `schema`, in its order.
     pub(super) columns: Vec<ColumnEntry>,
     /// Since cluster version 4. See `View::get_schema_version`.
@@ -87,6 +89,7 @@ define_format!(Manifest {
     tagged {
         columns: Vec<ColumnEntry>,
         schema_version: MapVersion,
+        removed_rows: Option<RoaringBitmap>,
     }
 });
 
@@ -114,6 +117,7 @@ impl Manifest {
             indexed_fields: BTreeMap::new(),
             logs: vec![LogEntry::default(); schema.len() + 1],
             row_tables: BTreeMap::new(),
+            removed_rows: None,
             columns: Vec::new(),
             schema_version: MapVersion::default(),
         }
@@ -279,6 +283,7 @@ mod tests {
             point_count: 2,
             schema: [("image".into(), params)].into(),
             row_tables: keys.map(|key| (key, vec![(file.hash, [11].into())])).into(),
+            removed_rows: None,
             files: vec![file],
             codebooks: vec![codebook],
             indexed_fields: [(path, FieldType::Geo)].into(),

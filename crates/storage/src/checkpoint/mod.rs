@@ -7,6 +7,7 @@ mod import_memory;
 mod index_check;
 mod loader;
 mod manifest;
+mod obsolete_rows;
 mod omitted_tables;
 mod queue;
 mod row_table;

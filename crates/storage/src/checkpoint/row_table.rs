@@ -93,6 +93,7 @@ pub(super) fn invalidate_rows(files: &mut Vec<RowFile>, changed_rows: &RoaringBi
     });
 }
 
+/// The files of a table are in the order of their creation, which `obsolete_rows.rs` relies on for size.
 pub(super) type RowTables = BTreeMap<TableKey, Vec<RowFile>>;
 
 /// Which intact files a checkpoint writes again, to merge them or to free their obsolete rows.
@@ -210,18 +211,19 @@ impl TableKey {
         rewrites: Rewrites,
     ) -> TablePlan {
         invalidate_rows(&mut files, changed_rows);
-        files.sort_by_cached_key(RowFile::estimate_valid_weight);
+        let mut files = Vec::from_iter(files.into_iter().enumerate());
+        files.sort_by_cached_key(|(_, file)| file.estimate_valid_weight());
 
         let mut rows: RoaringBitmap = changed_rows
             .iter()
             .filter(|&row| self.has_row(view, row))
             .collect();
 
-        for file in files.extract_if(.., |file| file.file.is_suspect()) {
+        for (_, file) in files.extract_if(.., |(_, file)| file.file.is_suspect()) {
             rows |= file.valid_rows;
         }
-        for file in files
-            .extract_if(.., |file| {
+        for (_, file) in files
+            .extract_if(.., |(_, file)| {
                 rewrites != Rewrites::None && file.is_collectible(rewrites == Rewrites::Eager)
             })
             .take(MAX_COLLECTED_FILES)
@@ -240,16 +242,17 @@ impl TableKey {
         };
         let weights = files
             .iter()
-            .map(RowFile::estimate_valid_weight)
+            .map(|(_, file)| file.estimate_valid_weight())
             .collect_vec();
         let new_weight = rows.iter().map(get_weight).sum();
         let merged_count = match rewrites {
             Rewrites::None => 0,
             _ => count_merged_files(&weights, new_weight, max_file_rows),
         };
-        for file in files.drain(..merged_count) {
+        for (_, file) in files.drain(..merged_count) {
             rows |= file.valid_rows;
         }
+        files.sort_by_key(|&(position, _)| position);
         let new_files = (rows.iter())
             .batching(|rows| {
                 let mut file = PlannedFile::default();
@@ -264,7 +267,7 @@ impl TableKey {
             .collect();
         TablePlan {
             key: self,
-            retained_files: files,
+            retained_files: files.into_iter().map(|(_, file)| file).collect(),
             new_files,
         }
     }

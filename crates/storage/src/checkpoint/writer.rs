@@ -6,13 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use liveshard_model::{Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
+use liveshard_model::{ClusterVersion, Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{Backoff, SpacePurpose};
 use roaring::RoaringBitmap;
 
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
     manifest::{ColumnEntry, ExtentContent, LogEntry},
+    obsolete_rows::describe_tables,
     omitted_tables::{collect_omitted_tables, list_obsolete_fields},
     queue::{CheckpointRequest, RowChanges},
     row_table::{PlannedFile, Rewrites, RowFile, RowTables, TableKey, plan_tables},
@@ -156,8 +157,12 @@ async fn write_checkpoint(
 ) -> Result<Checkpoint> {
     let row_tables = write_row_tables(replica, request.clone(), rewrites, deferred_changes).await?;
     let request = request.clone();
+    let max_listed_count = match replica.get_runtime().get_cluster_version() >= ClusterVersion::V4 {
+        true => replica.get_options().max_row_file_rows,
+        false => u64::MAX,
+    };
     let checkpoint = replica
-        .run_in_background(move || assemble_checkpoint(&request, row_tables))
+        .run_in_background(move || assemble_checkpoint(&request, row_tables, max_listed_count))
         .await;
     // The names of the files must be durable before the manifest that lists them.
     replica.directory.sync_names().await?;
@@ -245,7 +250,12 @@ async fn fits_above_reserve(replica: &Replica, size_bytes: u64) -> Result<bool> 
     Ok(space.free_bytes >= required_bytes + compute_reserve_bytes(space.total_bytes))
 }
 
-fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Checkpoint {
+/// `max_listed_count` is that of `describe_tables`.
+fn assemble_checkpoint(
+    request: &CheckpointRequest,
+    row_tables: RowTables,
+    max_listed_count: u64,
+) -> Checkpoint {
     let view = &request.view;
     let record_files = view
         .iterate_logs()
@@ -264,12 +274,8 @@ fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Ch
             )
         })
         .collect();
-    let describe_row_file = |row_file: &RowFile| {
-        (
-            row_file.file.get_descriptor().hash,
-            row_file.obsolete_rows.clone(),
-        )
-    };
+    let (table_entries, removed_rows) =
+        describe_tables(&row_tables, view.get_live_rows(), max_listed_count);
     let manifest = Manifest {
         log_index: request.log_index,
         replication_state: request.replication_state.clone(),
@@ -298,10 +304,8 @@ fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Ch
             .zip(&request.layouts)
             .map(|(log, layout)| describe_log(log, layout))
             .collect(),
-        row_tables: row_tables
-            .iter()
-            .map(|(key, files)| (key.clone(), files.iter().map(describe_row_file).collect()))
-            .collect(),
+        row_tables: table_entries,
+        removed_rows,
     };
     Checkpoint {
         manifest_bytes: manifest.to_bytes(),

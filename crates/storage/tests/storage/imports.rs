@@ -1,12 +1,14 @@
 //! The comparison of imported indexes with their points.
 
-use liveshard_model::FieldType;
+use liveshard_model::{
+    ClusterVersion, Error, FieldType, MapVersion, ShardSchema, format::has_positional_encoding,
+};
 use liveshard_simulator::run_simulation;
 use liveshard_storage::{MANIFEST_FILE_NAME, Manifest, ShardWrite, prepare_import};
 
 use crate::{
     harness::{DIRECTORY, TestReplica},
-    workload::{Workload, create_deletion, create_price_update, create_targets},
+    workload::{Workload, create_deletion, create_price_update, create_schema, create_targets},
 };
 
 /// Returns the manifest of a checkpoint, and the result of importing it.
@@ -74,5 +76,40 @@ fn import_removes_postings_with_the_code_of_another_vector() {
         assert_eq!(Vec::from_iter(unindexed_counts), [200, 0]);
         replica.check_directory();
         replica.check_content().await;
+    });
+}
+
+/// Release 0.3.0 requires every column in every point file.
+#[test]
+fn import_below_version_4_refuses_points_from_before_a_vector_name() {
+    run_simulation(3, async |simulation| {
+        let mut replica = TestReplica::create(simulation.add_node("a")).await;
+        let upsert = Workload::new(3).generate_upsert(0..200, None);
+        replica.apply_write(upsert).await;
+        replica.take_final_checkpoint().await;
+        let mut vectors = create_schema();
+        vectors.insert("text".into(), vectors[""]);
+        replica.store.apply_schema(&ShardSchema {
+            version: MapVersion(5),
+            vectors: vectors.clone(),
+            added_versions: [("text".into(), MapVersion(5))].into(),
+        });
+        let manifest = replica.take_final_checkpoint().await.get_manifest().clone();
+        replica.store.close_store().await;
+        // As after a restore into a new collection.
+        let manifest = manifest.into_schema(&vectors, MapVersion::default());
+        assert!(has_positional_encoding(&manifest));
+
+        let import_manifest = async || {
+            let (context, path) = (&replica.context, DIRECTORY.as_ref());
+            prepare_import(context, path, manifest.clone(), &[].into(), 0..=u64::MAX).await
+        };
+        let error = import_manifest().await.unwrap_err();
+        assert!(
+            matches!(&error, Error::InvalidInput(message) if message.contains("cluster version 4")),
+            "{error}"
+        );
+        (replica.node.get_runtime()).raise_cluster_version(ClusterVersion::V4);
+        import_manifest().await.unwrap();
     });
 }

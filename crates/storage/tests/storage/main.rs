@@ -9,6 +9,7 @@ mod imports;
 mod increments;
 mod large_writes;
 mod maintenance;
+mod manifests;
 mod memory;
 mod recovery;
 mod reference;

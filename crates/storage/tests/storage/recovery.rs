@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_model::{PayloadUpdate, PointChange};
+use liveshard_model::{ClusterVersion, PayloadUpdate, PointChange};
 use liveshard_simulator::{Simulation, run_simulation};
 use liveshard_storage::{StorageOptions, WriteOutcome};
 use serde_json::json;
@@ -47,6 +47,16 @@ async fn inject_random_event(simulation: &Simulation, replica: &mut TestReplica)
 
 #[test]
 fn random_history_with_crashes_matches_reference() {
+    run_random_histories(ClusterVersion::MINIMUM);
+}
+
+/// A restarted node saves manifests of the lowest version until the next write.
+#[test]
+fn random_history_with_implied_obsolete_rows_matches_reference() {
+    run_random_histories(ClusterVersion::V4);
+}
+
+fn run_random_histories(version: ClusterVersion) {
     for seed in get_seeds(40) {
         run_simulation(seed, async |simulation| {
             let node = simulation.add_node("a");
@@ -60,6 +70,7 @@ fn random_history_with_crashes_matches_reference() {
             let mut workload = Workload::new(seed);
             let id_count = [6, 100, 1000][seed as usize % 3];
             for _ in 0..400 {
+                node.get_runtime().raise_cluster_version(version);
                 replica.apply_write(workload.generate_write(id_count)).await;
                 if simulation.generate_bool(0.06) {
                     replica.store.set_index_targets(workload.generate_targets());
