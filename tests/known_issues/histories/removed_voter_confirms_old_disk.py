@@ -1,6 +1,9 @@
 """A removed metadata voter confirms an old disk, and a shard without a replica on it loses writes.
 
 The control keeps the current disk of the restarted voter.
+
+The removal leaves two metadata voters. If the dying one has stored a newer stamp of the restarted
+one, it rejects the old disk, and the group has lost its majority. That needs `recover metadata`.
 """
 
 import signal
@@ -9,7 +12,6 @@ import time
 from harness import (
     Cluster,
     Node,
-    SetupError,
     heal_network,
     poll_until,
     run_scenario,
@@ -66,13 +68,17 @@ def reproduce_bug(cluster: Cluster, is_control: bool) -> str | None:
     dying.start_process()
     time.sleep(15)
     poll_until(lambda: lagging.try_count_points("items") is not None, 30)
+    if "rejoining as a new node" in restarted.read_log():
+        counts.append(lagging.try_count_points("items"))
+        print("recovery:", dying.run_command("recover", "metadata", "--accept-data-loss"))
+        poll_until(lambda: restarted.try_count_points("items") is not None, 60)
     for node in (restarted, dying, lagging):
         counts.append(node.try_count_points("items"))
         print(f"{node.name}:", counts[-1], node.send_request("GET", "/collections"))
     if any(count not in (None, 2 * POINT_COUNT) for count in counts):
         return f"counts are {counts} after {2 * POINT_COUNT} acknowledged points"
     if counts[-1] is None:
-        raise SetupError("the shard is unavailable after the return of all replicas")
+        return "the shard is unavailable after the return of all replicas"
     return None
 
 
