@@ -57,3 +57,8 @@ fn guarantees_hold_during_write_floods() {
         run_random_faults(seed);
     }
 }
+
+#[test]
+fn training_load_completes_after_a_flood_has_filled_the_memory() {
+    run_random_faults(3974);
+}

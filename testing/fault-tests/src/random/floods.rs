@@ -1,13 +1,13 @@
 //! Floods a second collection with writes, on hosts with little memory and slow disks.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{join, join_all};
 use liveshard_history::Key;
 use liveshard_model::*;
 use liveshard_node::Node;
 use liveshard_simulator::wait_until;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Run;
 use crate::{Host, RECOVERY_TIMEOUT, points::*};
@@ -94,6 +94,27 @@ impl Run {
         let result =
             (self.send_request(async |node| node.set_payload_index(NAME, key, schema).await)).await;
         tracing::info!(?result, "index of the flooded collection");
+    }
+
+    /// Runs `load`, which needs memory for points. If the flood has filled that memory, only the
+    /// deletion of its collection ends the refusals.
+    pub(super) async fn load_beside_flood(
+        &self,
+        load: impl Future<Output = ()>,
+        refused_keys: &RefCell<BTreeSet<Key>>,
+    ) {
+        let mut load = pin!(load);
+        if timeout(RECOVERY_TIMEOUT / 2, &mut load).await.is_ok() {
+            return;
+        }
+        let is_full = |host: &Host| {
+            (host.get_node().get_storage())
+                .is_some_and(|storage| storage.get_runtime().get_memory_account().is_full())
+        };
+        if self.cluster.list_running_hosts().iter().any(is_full) {
+            self.check_flood(&refused_keys.take()).await;
+        }
+        load.await;
     }
 
     /// Checks the flooded collection, and deletes it, so that later steps have memory for points.

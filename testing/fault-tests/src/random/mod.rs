@@ -259,12 +259,13 @@ impl Run {
             .map(|host| (host.machine.get_failpoints()).hold_failpoint("transport.check_link"))
             .collect();
         self.workload.start_clients(2);
+        let refused_keys = RefCell::default();
         let load_training_points = async {
             if self.scenario.trains_codebook {
-                self.workload.load_static_points(TRAINED_POINT_COUNT).await;
+                let load = self.workload.load_static_points(TRAINED_POINT_COUNT);
+                self.load_beside_flood(load, &refused_keys).await;
             }
         };
-        let mut refused_keys = BTreeSet::new();
         tokio::join!(
             join_all((0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())),
             self.send_operator_requests(),
@@ -275,7 +276,7 @@ impl Run {
             async {
                 self.check_index_changes().await;
                 self.check_vector_names().await;
-                refused_keys = self.flood_with_writes().await;
+                refused_keys.replace(self.flood_with_writes().await);
             },
             self.check_restore_writes(),
             load_training_points,
@@ -285,7 +286,7 @@ impl Run {
         self.workload.stop_clients().await;
         self.wait_for_all_processes().await;
         self.recover_shards_founded_on_lost_disks().await;
-        self.check_flood(&refused_keys).await;
+        self.check_flood(&refused_keys.take()).await;
         self.finish_step().await;
         self.check_memory_accounts().await;
         self.check_lasting_fault().await;
