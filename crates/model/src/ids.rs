@@ -52,6 +52,18 @@ define_id!(
     /// Increases with every change of the shard map.
     MapVersion(u64)
 );
+define_id!(
+    /// The backups and the archived logs of one backup schedule. Chosen at random.
+    ArchiveId(u64)
+);
+define_id!(
+    /// A range of one shard's log that is archived without a gap. Chosen at random.
+    ChainId(u64)
+);
+define_id!(
+    /// One object of a chain. Chosen at random.
+    SegmentId(u64)
+);
 
 /// A shard, identified across collections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

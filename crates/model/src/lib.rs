@@ -3,6 +3,7 @@
 //! The `serde` implementations define the binary (postcard) form used between peers and on disk.
 //! The client-facing JSON and protobuf forms belong to `liveshard-api`.
 
+mod backup_schedule;
 mod cluster;
 mod cluster_version;
 mod collection;
@@ -23,6 +24,7 @@ mod json_path;
 mod json_text;
 mod language;
 pub mod limits;
+mod log_archive;
 mod migration;
 mod operator;
 mod payload;
@@ -46,6 +48,7 @@ mod vector;
 mod vector_validation;
 mod yield_budget;
 
+pub use backup_schedule::*;
 pub use cluster::*;
 pub use cluster_version::*;
 pub use collection::*;
@@ -62,6 +65,7 @@ pub use geo::*;
 pub use ids::*;
 pub use json_path::*;
 pub use language::Language;
+pub use log_archive::*;
 pub use migration::*;
 pub use operator::*;
 pub use payload::*;

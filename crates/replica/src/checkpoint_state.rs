@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use liveshard_model::{ContentHash, MapVersion, Tagged};
+use liveshard_model::{ArchiveCursor, ContentHash, MapVersion, Tagged};
 use liveshard_runtime::FileFormat;
 use liveshard_storage::Manifest;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub(crate) struct TaggedShardFields {
     pub snapshot_hashes: SnapshotHashes,
     /// The hash of the manifest from which the group was restored.
     pub source_hash: Option<ContentHash>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive_cursor: Option<ArchiveCursor>,
 }
 
 impl CheckpointState {

@@ -5,7 +5,7 @@ use liveshard_model::{Error, MapVersion, PointId, RestoreId, ShardSchema, Tagged
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
 
-use crate::SnapshotHashChange;
+use crate::{ArchiveChange, SnapshotHashChange};
 
 /// The variant order is part of the stored format: append new variants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub enum ShardCommand {
     ChangeSnapshotHashes(Tagged<SnapshotHashChange>),
     /// Since cluster version 4. Also raises the minimum map version. It is no write either.
     SetSchema(Tagged<ShardSchema>),
+    /// Since cluster version 4. It is no write either.
+    Archive(Tagged<ArchiveChange>),
 }
 
 impl ShardCommand {
@@ -39,12 +41,16 @@ impl ShardCommand {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        // A growing buffer would copy the vectors of a large write several times.
-        postcard::experimental::serialized_size(self)
-            .and_then(|size_bytes| postcard::to_io(self, Vec::with_capacity(size_bytes)))
-            .expect("a command is serializable")
-            .into()
+        encode_value(self)
     }
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    // A growing buffer would copy the vectors of a large write several times.
+    postcard::experimental::serialized_size(value)
+        .and_then(|size_bytes| postcard::to_io(value, Vec::with_capacity(size_bytes)))
+        .expect("a command is serializable")
+        .into()
 }
 
 /// Deduplication tables store responses, so the variant order is part of the stored format.

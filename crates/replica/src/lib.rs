@@ -1,6 +1,7 @@
 //! A running shard replica joins a store to a Raft group. A node publishes its replicas as an
 //! immutable [`ShardTable`]; see `journal/decisions/publishing-shard-tables.md`.
 
+mod archive;
 mod checkpoint_state;
 mod command;
 mod growth;
@@ -13,9 +14,10 @@ mod shard_table;
 mod snapshot_hashes;
 mod state_machine;
 
+pub use archive::{ArchiveChange, CommandKind, CommandStamp};
 pub use command::{ShardCommand, ShardResponse};
 pub use growth::{estimate_rewritten_bytes, has_new_point};
-pub use replay::{Replay, replay_log};
+pub use replay::{Replay, Replayer, replay_log};
 pub use schema::is_schema_outdated;
 pub use shard_replica::{ShardReplica, to_member};
 pub use shard_table::ShardTable;

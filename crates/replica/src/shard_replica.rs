@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use liveshard_model::{
-    ContentHash, Error, GlobalShardId, MapVersion, RestoreId, Result, VectorSchema,
+    ArchiveCursor, ContentHash, Error, GlobalShardId, MapVersion, RestoreId, Result, VectorSchema,
 };
 use liveshard_replication::{
     Group, InitialState, LogId, Member, ProposeError, Replication, RequestId,
@@ -86,6 +86,7 @@ pub(crate) async fn load_state(
         restore_state: checkpoint_state.restore_state.into(),
         snapshot_hashes: checkpoint_state.tagged_fields.snapshot_hashes.into(),
         source_hash: checkpoint_state.tagged_fields.source_hash,
+        archive_cursor: checkpoint_state.tagged_fields.archive_cursor.into(),
         version_offset,
     };
     Ok((Arc::new(state), checkpoint_state.replication_state))
@@ -204,6 +205,11 @@ impl ShardReplica {
     pub fn has_snapshot_hash(&self, manifest_hash: ContentHash) -> bool {
         self.state.source_hash == Some(manifest_hash)
             || (self.state.snapshot_hashes.lock().iter()).any(|&(_, hash)| hash == manifest_hash)
+    }
+
+    /// Returns `None` while the shard's log is not archived.
+    pub fn get_archive_cursor(&self) -> Option<ArchiveCursor> {
+        *self.state.archive_cursor.lock()
     }
 
     /// Returns the snapshots and backups whose hashes are recorded.

@@ -11,13 +11,13 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use liveshard_model::{ContentHash, Error, MapVersion, Tagged};
+use liveshard_model::{ArchiveCursor, ContentHash, Error, MapVersion, Tagged};
 use liveshard_replication::StateMachine;
 use liveshard_storage::{ReplicaStore, ShardWrite, WriteOutcome};
 use parking_lot::Mutex;
 
 use crate::{
-    ShardCommand, ShardResponse,
+    CommandStamp, ShardCommand, ShardResponse,
     checkpoint_state::{CheckpointState, TaggedShardFields},
     restore_state::RestoreState,
     snapshot_hashes::SnapshotHashes,
@@ -34,6 +34,7 @@ pub(crate) struct ShardState {
     pub version_offset: Option<u64>,
     pub snapshot_hashes: Mutex<SnapshotHashes>,
     pub source_hash: Option<ContentHash>,
+    pub archive_cursor: Mutex<Option<ArchiveCursor>>,
 }
 
 impl ShardState {
@@ -58,16 +59,26 @@ fn mark_versions_as_unique(write: &mut ShardWrite) {
 
 pub(crate) struct ShardStateMachine(pub Arc<ShardState>);
 
-#[async_trait]
-impl StateMachine for ShardStateMachine {
-    async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes> {
-        let minimum_version = self.0.get_minimum_map_version();
+impl ShardStateMachine {
+    pub async fn decode_command(
+        &self,
+        command: Bytes,
+    ) -> io::Result<(ShardCommand, Option<CommandStamp>)> {
         let cost_ns = command.len() * DECODING_COST_NS_PER_BYTE;
-        let decode_command = move || postcard::from_bytes(&command);
+        let decode_command = move || ShardCommand::from_stamped_bytes(&command);
         let command = (self.0.store.get_runtime())
             .run_apply_job(cost_ns, decode_command)
             .await;
-        let command = command.map_err(io::Error::other)?;
+        command.map_err(io::Error::other)
+    }
+
+    pub async fn execute_command(
+        &mut self,
+        index: u64,
+        command: ShardCommand,
+        has_stamp: bool,
+    ) -> io::Result<ShardResponse> {
+        let minimum_version = self.0.get_minimum_map_version();
         let state_after_rejection = match command {
             ShardCommand::TryWrite { .. } => *self.0.restore_state.lock(),
             _ => RestoreState::Written,
@@ -87,6 +98,10 @@ impl StateMachine for ShardStateMachine {
                 ))
             }
             ShardCommand::Write { mut write, .. } | ShardCommand::TryWrite { mut write, .. } => {
+                // No restore could tell whether the write precedes its time.
+                if !has_stamp {
+                    *self.0.archive_cursor.lock() = None;
+                }
                 if self.0.version_offset.is_some() {
                     mark_versions_as_unique(&mut write);
                 }
@@ -121,6 +136,11 @@ impl StateMachine for ShardStateMachine {
                 self.0.store.apply_schema(&schema);
                 ShardResponse::Applied
             }
+            ShardCommand::Archive(Tagged(change)) => {
+                let version = change.apply_to_cursor(&mut self.0.archive_cursor.lock(), index);
+                self.0.minimum_map_version.fetch_max(version.0, SeqCst);
+                ShardResponse::Applied
+            }
             ShardCommand::Unseal(id) => {
                 self.0.restore_state.lock().unseal_shard(id);
                 ShardResponse::Applied
@@ -130,6 +150,17 @@ impl StateMachine for ShardStateMachine {
                 ShardResponse::Applied
             }
         };
+        Ok(response)
+    }
+}
+
+#[async_trait]
+impl StateMachine for ShardStateMachine {
+    async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes> {
+        let (command, stamp) = self.decode_command(command).await?;
+        let response = self
+            .execute_command(index, command, stamp.is_some())
+            .await?;
         Ok(postcard::to_stdvec(&response)
             .map_err(io::Error::other)?
             .into())
@@ -145,6 +176,10 @@ impl StateMachine for ShardStateMachine {
 
     fn get_growth_predicate(&self) -> fn(&[u8]) -> bool {
         crate::growth::is_growth
+    }
+
+    fn get_archived_index(&self) -> Option<u64> {
+        Some(self.0.archive_cursor.lock().as_ref()?.log_index)
     }
 
     fn is_checkpoint_due(&self) -> bool {
@@ -164,6 +199,7 @@ impl StateMachine for ShardStateMachine {
             tagged_fields: TaggedShardFields {
                 snapshot_hashes: self.0.snapshot_hashes.lock().clone(),
                 source_hash: self.0.source_hash,
+                archive_cursor: *self.0.archive_cursor.lock(),
             },
         };
         let checkpoint = self.0.store.start_checkpoint(index, state.to_bytes());

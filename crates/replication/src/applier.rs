@@ -153,7 +153,9 @@ impl Applier {
             self.state.applied_id = entry.id;
         }
         self.state_machine.publish_state();
-        self.group.complete_batch(&self.state, outcomes);
+        let archived_index = self.state_machine.get_archived_index();
+        self.group
+            .complete_batch(&self.state, archived_index, outcomes);
         Ok(())
     }
 

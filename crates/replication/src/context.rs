@@ -24,8 +24,8 @@ pub struct ReplicationOptions {
     pub assumes_current_disk: bool,
     /// The log bytes that a group retains behind its checkpoint for an absent voter.
     pub voter_retention_bytes: u64,
-    /// The same limit while a member copies a checkpoint or is in maintenance. It also bounds the
-    /// size to which such a group lets the shared WAL grow, as does half of the free disk space.
+    /// The same limit while a member copies a checkpoint or is in maintenance, or an archive lags. It also
+    /// bounds the size to which such a group lets the shared WAL grow, as does half of the free disk space.
     pub transfer_retention_bytes: u64,
 }
 

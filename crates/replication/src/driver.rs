@@ -111,6 +111,7 @@ impl Driver {
             retention: Retention {
                 checkpoint_index,
                 requested_index: None,
+                archived_index: None,
             },
             proposals: VecDeque::new(),
             is_stopped: false,
@@ -313,13 +314,19 @@ impl Group {
     }
 
     /// Reports that the entries through `state.applied_id` are applied and published.
-    pub(crate) fn complete_batch(&self, state: &ReplicationState, outcomes: Vec<(LogId, Outcome)>) {
+    pub(crate) fn complete_batch(
+        &self,
+        state: &ReplicationState,
+        archived_index: Option<u64>,
+        outcomes: Vec<(LogId, Outcome)>,
+    ) {
         self.0
             .applied_index
             .store(state.applied_id.index, Ordering::Release);
         self.0.apply_progressed.notify_waiters();
         self.step_driver(|driver| {
             driver.raft.set_applied_index(state.applied_id.index);
+            driver.retention.archived_index = archived_index;
             if driver.applied_configuration.id != state.configuration.id {
                 driver.applied_configuration = state.configuration.clone();
             }

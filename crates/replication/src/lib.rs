@@ -25,6 +25,7 @@ mod event_loops;
 mod group;
 mod lag;
 mod late_rejection;
+mod logged_commands;
 mod outbox;
 mod replication;
 mod restrictions;
@@ -47,6 +48,7 @@ pub use late_rejection::is_log_forked;
 pub use liveshard_raft::{
     Change, ChangeStep, Configuration, Decision, LogId, LogSummary, Member, Origin, Stage,
 };
+pub use logged_commands::{CommandFilter, LoggedCommand};
 pub use replication::Replication;
 pub use state_machine::StateMachine;
 pub use status::{GroupProgress, GroupStatus};

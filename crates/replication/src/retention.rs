@@ -15,6 +15,8 @@ pub(crate) struct Retention {
     pub checkpoint_index: Option<u64>,
     /// An applied index that the next checkpoint must cover.
     pub requested_index: Option<u64>,
+    /// From `StateMachine::get_archived_index`.
+    pub archived_index: Option<u64>,
 }
 
 impl Retention {
@@ -93,7 +95,8 @@ impl Group {
     }
 
     /// Purges the checkpointed entries that every member has, those beyond the retention limit, and
-    /// those through `pinning_index`, which keep the WAL from reclaiming its oldest files.
+    /// those through `pinning_index`, which keep the WAL from reclaiming its oldest files. Entries that
+    /// an archive lacks stay until the WAL exceeds its budget.
     pub(crate) fn purge_log(&self, pinning_index: u64) {
         let (wal, options) = (&self.0.context.wal, &self.0.context.options);
         let replica_id = self.0.member.replica_id;
@@ -111,14 +114,14 @@ impl Group {
                         .contains(&member.node_id)
                 });
             let is_log_awaited = has_member_in_maintenance || raft.has_member_catching_up();
-            let (limit_bytes, pinning_index) = if !is_log_awaited {
-                (options.voter_retention_bytes, pinning_index)
-            } else if has_full_disk {
-                (options.transfer_retention_bytes, pinning_index)
-            } else {
-                let index =
-                    wal.find_index_over_budget(replica_id, options.transfer_retention_bytes);
-                (options.transfer_retention_bytes, index.unwrap_or(0))
+            let find_index_over_budget = || match has_full_disk {
+                true => pinning_index,
+                false => (wal.find_index_over_budget(replica_id, options.transfer_retention_bytes))
+                    .unwrap_or(0),
+            };
+            let (limit_bytes, pinning_index) = match is_log_awaited {
+                true => (options.transfer_retention_bytes, find_index_over_budget()),
+                false => (options.voter_retention_bytes, pinning_index),
             };
             let min_index = raft
                 .get_replicated_index()
@@ -129,6 +132,12 @@ impl Group {
                     - wal.get_retained_bytes(replica_id, checkpoint_index)
                     <= limit_bytes
             });
+            let index = match driver.retention.archived_index {
+                Some(archived_index) if archived_index < index => {
+                    index.min(archived_index.max(find_index_over_budget()))
+                }
+                _ => index,
+            };
             if index > purged_index {
                 raft.purge_log(index);
                 wal.purge_prefix(replica_id, index);

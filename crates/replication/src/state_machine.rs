@@ -37,6 +37,12 @@ pub trait StateMachine: Send + 'static {
         |_| false
     }
 
+    /// Returns the index after which the group retains its log for an archive, within the budget of
+    /// `ReplicationOptions::transfer_retention_bytes`. Polled after each batch.
+    fn get_archived_index(&self) -> Option<u64> {
+        None
+    }
+
     /// Polled after each batch and about once a second, while no checkpoint is running.
     fn is_checkpoint_due(&self) -> bool;
 

@@ -10,9 +10,7 @@ use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_wal::{Wal, WalError};
 
 use crate::{
-    Applied, Group, InitialState, Replication,
-    checkpoint::read_entries,
-    deduplication::{DeduplicationTable, decode_command},
+    CommandFilter, Group, InitialState, LoggedCommand, Replication, checkpoint::read_entries,
 };
 
 /// The content is a `Vec<Entry>`.
@@ -59,7 +57,7 @@ impl Replication {
             return Ok(Vec::new());
         }
         let entries = stream_entries(wal, replica_id, index + 1).concat().await;
-        Ok(extract_commands(entries, state.deduplication))
+        Ok(extract_commands(entries, CommandFilter::from_state(state)))
     }
 
     /// Durably copies the stored log of `replica_id`, up to the first unreadable entry, into files
@@ -121,8 +119,9 @@ impl OrphanLog {
         let state = checkpoint
             .map(InitialState::into_replication_state)
             .transpose()?;
-        let (applied_id, deduplication) =
-            (state.map(|state| (state.applied_id, state.deduplication))).unwrap_or_default();
+        let (applied_id, filter) = state
+            .map(|state| (state.applied_id, CommandFilter::from_state(state)))
+            .unwrap_or_default();
         let Self(mut entries) = self;
         // The checkpoint of another replica has superseded a divergent log.
         if (entries.iter())
@@ -135,31 +134,18 @@ impl OrphanLog {
             .find(|(index, entry)| entry.id.index != *index)
         {
             Some((index, _)) => Err(io::Error::other(format!("the log lacks entry {index}"))),
-            None => Ok(extract_commands(entries, deduplication)),
+            None => Ok(extract_commands(entries, filter)),
         }
     }
 }
 
 /// Omits the repetitions of a request.
-fn extract_commands(
-    entries: Vec<Entry>,
-    mut deduplication: DeduplicationTable,
-) -> Vec<(LogId, Bytes)> {
-    let mut commands = Vec::new();
-    for entry in entries {
-        let Some((request_id, command)) = entry.to_command().as_ref().map(decode_command) else {
-            continue;
-        };
-        if let Some(id) = request_id {
-            if deduplication.find_outcome(id).is_some() {
-                continue;
-            }
-            let (index, response) = (entry.id.index, Bytes::new());
-            deduplication.record_outcome(id, Applied { index, response });
-        }
-        commands.push((entry.id, command));
-    }
-    commands
+fn extract_commands(entries: Vec<Entry>, mut filter: CommandFilter) -> Vec<(LogId, Bytes)> {
+    let commands = entries.into_iter().filter_map(|entry| {
+        let logged = LoggedCommand::from_entry(&entry)?;
+        (filter.admit_command(&logged)).then_some((entry.id, logged.command))
+    });
+    commands.collect()
 }
 
 /// Yields non-empty chunks of consecutive entries.

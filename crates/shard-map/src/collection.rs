@@ -12,7 +12,7 @@ use liveshard_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ProbeBudgets, Transfer, transfer::chain_members};
+use crate::{BackupSchedule, ProbeBudgets, Transfer, transfer::chain_members};
 
 pub const MAX_REPLICATION_FACTOR: u32 = 128;
 pub const MAX_SHARD_COUNT: u32 = 4096;
@@ -31,6 +31,8 @@ pub struct Collection {
     pub vector_changes: Option<VectorChanges>,
     /// Since cluster version 4. Only the vector names of large collections have one.
     pub probe_budgets: BTreeMap<VectorName, ProbeBudgets>,
+    /// Since cluster version 4.
+    pub backup_schedule: Option<BackupSchedule>,
 }
 
 /// It is stored by name.

@@ -15,8 +15,8 @@ use liveshard_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CodebookInfo, JoinToken, MigrationCommand, NodeLocation, Replica, Shard, SnapshotCommand,
-    TransferEvent, TransferRequest, VectorCommand, WorkingReplicas,
+    CodebookInfo, JoinToken, MigrationCommand, NodeLocation, Replica, ScheduleCommand, Shard,
+    SnapshotCommand, TransferEvent, TransferRequest, VectorCommand, WorkingReplicas,
 };
 
 /// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
@@ -163,6 +163,8 @@ pub enum Command {
     Migration(CollectionId, MigrationCommand),
     /// Requires cluster version 4.
     Vector(CollectionId, Tagged<VectorCommand>),
+    /// Requires cluster version 4.
+    Schedule(CollectionId, Tagged<ScheduleCommand>),
 }
 
 /// The variant order is part of the stored format: append new variants.

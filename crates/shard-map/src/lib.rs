@@ -19,8 +19,9 @@ mod suspension;
 mod transfer;
 
 pub use apply::{
-    MigrationCommand, RestrictionRecord, VectorAction, VectorCommand, WorkingReplicas,
-    apply_command, check_size_limits, count_serialized_bytes, create_recovered_map, spans_recovery,
+    ArchiveRecord, BackupSchedule, MigrationCommand, RestrictionRecord, ScheduleCommand,
+    VectorAction, VectorCommand, WorkingReplicas, apply_command, check_size_limits,
+    count_serialized_bytes, create_recovered_map, spans_recovery,
 };
 pub use collection::*;
 pub use command::*;

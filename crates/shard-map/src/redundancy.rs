@@ -159,7 +159,10 @@ impl ShardMap {
             }
     }
 
-    fn get_recovery_version(&self, global_shard_id: GlobalShardId) -> Option<MapVersion> {
+    pub(crate) fn get_recovery_version(
+        &self,
+        global_shard_id: GlobalShardId,
+    ) -> Option<MapVersion> {
         let history = &self.replica_history;
         history.recovery_versions.get(&global_shard_id).copied()
     }

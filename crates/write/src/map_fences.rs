@@ -76,7 +76,7 @@ async fn commit_to_shards(
 }
 
 /// Proposes the fences and schemas that the shards led by this node lack, because their coordinator crashed or
-/// the shard had no quorum.
+/// the shard had no quorum. Also starts and ends the chains of their log archives.
 pub async fn complete_fences(runtime: Runtime, cluster: Cluster, reconciler: Reconciler) {
     let mut proposals = BTreeMap::<GlobalShardId, Task<()>>::new();
     loop {
@@ -90,11 +90,13 @@ pub async fn complete_fences(runtime: Runtime, cluster: Cluster, reconciler: Rec
                 .and_then(|collection| replica.plan_schema_change(collection, map.version));
             let fence = (replica.get_minimum_map_version() < version)
                 .then_some(ShardCommand::RaiseMinimumMapVersion(version));
-            if let Some(command) = schema_change.or(fence)
+            if let Some(command) =
+                (schema_change.or(fence)).or_else(|| replica.plan_archive_change(&map))
                 && !proposals.contains_key(&key)
                 && replica.get_group().get_status().is_leader
             {
-                let (group, command) = (replica.get_group().clone(), command.to_bytes());
+                let group = replica.get_group().clone();
+                let command = command.to_stamped_bytes(&runtime, &map, key.collection_id);
                 let proposal = async move { drop(group.propose_command(None, command).await) };
                 proposals.insert(key, runtime.spawn_task(proposal));
             }

@@ -76,7 +76,11 @@ pub async fn propose_to_shard(
         global_shard_id,
         request_id: request_lease.get_id(),
         is_growth: command.is_growth(),
-        command: command.to_bytes(),
+        command: command.to_stamped_bytes(
+            &proposer.runtime,
+            &proposer.cluster.load_map(),
+            resolved.collection.id,
+        ),
     };
     drop(command);
     let cached_hint = proposer.leader_hints.lock().get(&global_shard_id).copied();

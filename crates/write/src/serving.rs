@@ -115,10 +115,9 @@ pub(crate) async fn propose_locally(
     };
     // A recovered shard must not store the write in a column that it is about to remove.
     if let Some(command) = find_missed_schema(&server.cluster, &replica) {
-        (replica
-            .get_group()
-            .propose_command(None, command.to_bytes()))
-        .await?;
+        let id = replica.get_key().collection_id;
+        let command = command.to_stamped_bytes(&server.runtime, &server.cluster.load_map(), id);
+        replica.get_group().propose_command(None, command).await?;
     }
     let output = replica
         .propose_command(

@@ -1,5 +1,7 @@
 use liveshard_model::*;
-use liveshard_replica::{ShardCommand, ShardResponse, SnapshotHashChange};
+use liveshard_replica::{
+    ArchiveChange, CommandStamp, ShardCommand, ShardResponse, SnapshotHashChange,
+};
 use liveshard_storage::{PointWrite, ShardWrite, VectorWrite};
 use serde_json::json;
 
@@ -62,12 +64,54 @@ fn commands_have_their_golden_bytes() {
             vectors: [("a".into(), params)].into(),
             added_versions: [("a".into(), MapVersion(6))].into(),
         })),
+        ShardCommand::Archive(Tagged(ArchiveChange::End(ChainId(8)))),
     ]);
     let names = ["name".into()].into();
     assert_golden_value(
         "snapshot_hash_removal",
         Tagged(SnapshotHashChange::Remove { names }),
     );
+}
+
+#[test]
+fn archive_changes_and_stamps_have_their_golden_bytes() {
+    let time = std::time::Duration::from_micros(1_000_002);
+    let cursor = ArchiveCursor {
+        archive_id: ArchiveId(1),
+        chain_id: ChainId(2),
+        start_version: MapVersion(3),
+        segment_id: SegmentId(4),
+        idle_segment_id: Some(SegmentId(5)),
+        log_index: 6,
+        end_time: time,
+    };
+    let changes = [
+        ArchiveChange::Start {
+            cursor,
+            minimum_map_version: MapVersion(7),
+        },
+        ArchiveChange::Advance {
+            previous: cursor,
+            next: cursor,
+        },
+    ];
+    assert_golden_value("archive_changes", Tagged(changes));
+    let record = ConfigRecord {
+        time,
+        map_version: MapVersion(8),
+        config: CollectionConfig {
+            vectors: Default::default(),
+            shard_count: 9,
+            replication_factor: 10,
+            payload_schema: Default::default(),
+            tuning: Default::default(),
+        },
+        shard_schema: Some(ShardSchema::default()),
+    };
+    assert_golden_variants([
+        CommandStamp::Time(time),
+        CommandStamp::Config(Tagged(record.into())),
+    ]);
 }
 
 #[test]

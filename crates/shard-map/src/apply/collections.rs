@@ -97,6 +97,7 @@ pub fn create_collection(
         codebooks: Default::default(),
         vector_changes: None,
         probe_budgets: Default::default(),
+        backup_schedule: None,
     };
     map.collections.insert(id, Arc::new(collection));
     map.collection_names.insert(name.to_owned(), id);

@@ -9,6 +9,7 @@ mod operations;
 mod recovery;
 mod replica_counts;
 mod restrictions;
+mod schedules;
 mod size_limits;
 mod snapshots;
 mod transfers;
@@ -23,6 +24,7 @@ pub use guards::WorkingReplicas;
 pub use migrations::MigrationCommand;
 pub use recovery::{create_recovered_map, spans_recovery};
 pub use restrictions::RestrictionRecord;
+pub use schedules::{ArchiveRecord, BackupSchedule, ScheduleCommand};
 pub use size_limits::{check_size_limits, count_serialized_bytes};
 pub use vector_names::{VectorAction, VectorCommand};
 
@@ -106,6 +108,9 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         }
         Command::Vector(collection_id, Tagged(command)) => {
             vector_names::apply_vector_command(map, *collection_id, command)
+        }
+        Command::Schedule(collection_id, Tagged(command)) => {
+            schedules::apply_schedule_command(map, *collection_id, command)
         }
         Command::SetCodebook {
             collection_id,

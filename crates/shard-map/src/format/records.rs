@@ -42,6 +42,7 @@ define_format!(Collection {
     tagged {
         vector_changes: Option<crate::VectorChanges>,
         probe_budgets: BTreeMap<VectorName, crate::ProbeBudgets>,
+        backup_schedule: Option<crate::BackupSchedule>,
     }
 });
 

@@ -204,6 +204,7 @@ pub fn create_map(cluster_version: ClusterVersion) -> ShardMap {
         codebooks: [("a".into(), CODEBOOK)].into(),
         vector_changes: None,
         probe_budgets: Default::default(),
+        backup_schedule: None,
     };
     map.collections = OrdMap::unit(COLLECTION_ID, collection.into());
     map.collection_names = OrdMap::unit("name".into(), COLLECTION_ID);

@@ -119,6 +119,38 @@ fn vector_commands_and_their_result_have_their_golden_bytes() {
 }
 
 #[test]
+fn schedule_commands_and_their_result_have_their_golden_bytes() {
+    let [first_time, second_time] = [60, 3600].map(std::time::Duration::from_secs);
+    let (archive_id, created_version) = (ArchiveId(1), MapVersion(2));
+    let policy = BackupPolicy {
+        interval: first_time,
+        retention: second_time,
+    };
+    let record = Some(ArchiveRecord {
+        last_backup_time: first_time,
+        windows: vec![RestoreWindow {
+            start_time: first_time,
+            end_time: second_time,
+        }],
+        chain_digest: Some(3),
+    });
+    let commands = [
+        ScheduleCommand::Set { archive_id, policy },
+        ScheduleCommand::Remove(archive_id),
+        ScheduleCommand::Record(archive_id, record.clone()),
+    ];
+    let commands = commands.map(|command| Command::Schedule(CollectionId(4), Tagged(command)));
+    assert_golden_bytes("schedule_commands", commands);
+    let schedule = BackupSchedule {
+        archive_id,
+        created_version,
+        policy,
+        record,
+    };
+    assert_golden_bytes("backup_schedule", Tagged(schedule));
+}
+
+#[test]
 fn tagged_commands_decode() {
     let commands = list_extensible_commands()
         .into_iter()

@@ -1,0 +1,163 @@
+//! The replicated cursor of the log archive, and the times of commands. See
+//! `journal/decisions/point-in-time-restore.md`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use liveshard_model::{
+    ArchiveCursor, ChainId, CollectionId, ConfigRecord, MapVersion, SegmentId, Tagged,
+    truncate_to_micros,
+};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::ShardMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{ShardCommand, ShardReplica, command::encode_value};
+
+/// The variant indexes of `ShardCommand::Write` and `ShardCommand::TryWrite`.
+const WRITE_VARIANT_INDEXES: [u8; 2] = [0, 4];
+
+/// Propose it without a request id: the archive omits it, so it must not change the deduplication
+/// table. It is stored by name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveChange {
+    /// Starts a chain after this entry, unless the shard has one.
+    Start {
+        cursor: ArchiveCursor,
+        /// Coordinators with an older map add no times.
+        minimum_map_version: MapVersion,
+    },
+    /// Has no effect unless the shard's cursor is `previous`.
+    Advance {
+        previous: ArchiveCursor,
+        next: ArchiveCursor,
+    },
+    End(ChainId),
+}
+
+impl ArchiveChange {
+    /// Returns the minimum map version that the entry at `log_index` requires.
+    pub(crate) fn apply_to_cursor(
+        self,
+        current: &mut Option<ArchiveCursor>,
+        log_index: u64,
+    ) -> MapVersion {
+        match self {
+            Self::Start {
+                cursor,
+                minimum_map_version,
+            } if current.is_none() => {
+                *current = Some(ArchiveCursor {
+                    log_index,
+                    ..cursor
+                });
+                return minimum_map_version;
+            }
+            Self::Advance { previous, next } if *current == Some(previous) => *current = Some(next),
+            Self::Start { .. } | Self::Advance { .. } => {}
+            Self::End(chain_id) => drop(current.take_if(|cursor| cursor.chain_id == chain_id)),
+        }
+        MapVersion::default()
+    }
+}
+
+/// Follows the encoded command in the log of a collection that has a backup schedule.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CommandStamp {
+    /// Between the start of the request and its commit, since the Unix epoch.
+    Time(Duration),
+    /// For a fence, which ends each change of the collection.
+    Config(Tagged<Box<ConfigRecord>>),
+}
+
+impl CommandStamp {
+    pub fn get_time(&self) -> Duration {
+        match self {
+            Self::Time(time) => *time,
+            Self::Config(Tagged(record)) => record.time,
+        }
+    }
+}
+
+/// What the archive needs to know about an encoded command.
+pub enum CommandKind {
+    ArchiveChange,
+    ConfigChange(Box<ConfigRecord>),
+    Other,
+}
+
+impl ShardCommand {
+    /// Like `to_bytes`, with a `CommandStamp` if the collection has a backup schedule in `map`.
+    pub fn to_stamped_bytes(
+        &self,
+        runtime: &Runtime,
+        map: &ShardMap,
+        collection_id: CollectionId,
+    ) -> Bytes {
+        let collection = map.collections.get(&collection_id);
+        let Some(collection) = collection.filter(|collection| collection.backup_schedule.is_some())
+        else {
+            return self.to_bytes();
+        };
+        let time = runtime.get_unix_time();
+        let stamp = match self {
+            Self::Archive(_) => return self.to_bytes(),
+            Self::RaiseMinimumMapVersion(_) | Self::SetSchema(_) => CommandStamp::Config(Tagged(
+                collection.to_config_record(map.version, time).into(),
+            )),
+            _ => CommandStamp::Time(time),
+        };
+        encode_value(&(self, stamp))
+    }
+
+    pub(crate) fn from_stamped_bytes(
+        bytes: &[u8],
+    ) -> postcard::Result<(Self, Option<CommandStamp>)> {
+        let (command, suffix) = postcard::take_from_bytes(bytes)?;
+        let stamp = (!suffix.is_empty()).then(|| postcard::from_bytes(suffix));
+        Ok((command, stamp.transpose()?))
+    }
+}
+
+impl CommandKind {
+    /// Decodes no write, because it can be large.
+    pub fn from_command(bytes: &[u8]) -> Self {
+        if (bytes.first()).is_some_and(|index| WRITE_VARIANT_INDEXES.contains(index)) {
+            return Self::Other;
+        }
+        match ShardCommand::from_stamped_bytes(bytes) {
+            Ok((ShardCommand::Archive(_), _)) => Self::ArchiveChange,
+            Ok((_, Some(CommandStamp::Config(Tagged(record))))) => Self::ConfigChange(record),
+            _ => Self::Other,
+        }
+    }
+}
+
+impl ShardReplica {
+    /// Returns the command that starts or ends the shard's chain, if `map` requires one.
+    pub fn plan_archive_change(&self, map: &ShardMap) -> Option<ShardCommand> {
+        let (key, runtime) = (self.get_key(), self.get_store().get_runtime());
+        let change = match self.get_archive_cursor() {
+            Some(cursor) if map.is_chain_obsolete(key, &cursor) => {
+                ArchiveChange::End(cursor.chain_id)
+            }
+            Some(_) => return None,
+            None => {
+                let schedule = map.find_backup_schedule(key.collection_id)?;
+                ArchiveChange::Start {
+                    cursor: ArchiveCursor {
+                        archive_id: schedule.archive_id,
+                        chain_id: ChainId(runtime.generate_random_u64()),
+                        start_version: map.version,
+                        segment_id: SegmentId(0),
+                        idle_segment_id: None,
+                        log_index: 0,
+                        end_time: truncate_to_micros(runtime.get_unix_time()),
+                    },
+                    minimum_map_version: schedule.created_version,
+                }
+            }
+        };
+        Some(ShardCommand::Archive(Tagged(change)))
+    }
+}
