@@ -14,7 +14,7 @@ use liveshard_model::{
 use liveshard_query::SearchRequest;
 use liveshard_routing::{CollectionResult, ResolvedCollection, register_handler};
 use liveshard_runtime::{
-    Pool, RequestScope,
+    Pool, RequestScope, Stage,
     request_scope::{charge_memory, is_request_expensive},
 };
 use liveshard_transport::{Rpc, TrafficClass};
@@ -148,6 +148,7 @@ async fn call_delegates(
     secondary_id: NodeId,
 ) -> Option<Rankings> {
     let (reader, history) = (&executor.reader, &executor.search_history);
+    let _timer = reader.runtime.start_stage(Stage::Delegation);
     let hedge_delay = MIN_HEDGE_DELAY.max(history.lock().get_mean_latency() * HEDGE_DELAY_FACTOR);
     let call_delegate = async |node_id| reader.transport.call(node_id, search).await.ok()?;
     let mut primary = pin!(call_delegate(primary_id));

@@ -22,7 +22,7 @@ use liveshard_routing::{
     Assignment, CollectionError, CollectionResult, ResolvedCollection, ShardBackoff, get_placement,
 };
 use liveshard_runtime::{
-    RequestScope,
+    RequestScope, Stage,
     request_scope::{TemporaryMemory, is_request_expensive},
 };
 use liveshard_transport::{FrameBudget, RpcError};
@@ -215,6 +215,11 @@ impl<O: ReadOperation> FanOut<'_, O> {
         let part_count = shard_ids.len().min(budget.peer_count as usize);
         // The calls report a failure to encode.
         let request_bytes = measure_encoding(&self.operation).unwrap_or_default();
+        let timer = self.reader.runtime.start_stage(Stage::InFlightWait);
+        let read = async {
+            drop(timer);
+            read.await
+        };
         (self.reader.in_flight_limit)
             .run_read(part_count, request_bytes, read)
             .await
@@ -369,6 +374,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             }],
         ]
         .concat();
+        let _timer = self.reader.runtime.start_stage(Stage::Hedge);
         match select(
             primary,
             self.cover_shards(&assignment.shard_ids, &exclusions),
@@ -446,6 +452,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
         let output = match &attempt.remote_part {
             Some(part) => {
                 let (parts, node_id) = (&self.reader.remote_parts, assignment.node_id);
+                let _timer = self.reader.runtime.start_stage(Stage::PartCall);
                 part.read_shards(parts, node_id, request, attempt.frame_budget)
                     .await?
             }

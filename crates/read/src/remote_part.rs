@@ -20,12 +20,13 @@ use futures::{FutureExt, future::OptionFuture};
 use liveshard_model::{Error, NodeId, Result, limits::ResultSize};
 use liveshard_routing::register_handler;
 use liveshard_runtime::{
-    RequestScope, Runtime,
+    RequestScope, Runtime, Stage,
     request_scope::{charge_memory, release_memory, reserve_memory, reserve_temporary_memory},
 };
 use liveshard_transport::{FrameBudget, Rpc, RpcError, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{
     operations::ReadOperation,
@@ -288,9 +289,14 @@ pub(crate) fn register_part_handler<O: ReadOperation>(
         };
         // An expensive part must not hold its views while it waits for memory.
         let views = (!part.is_expensive).then(|| join_view_load(&server, &part.request));
+        let arrival_time = Instant::now();
         async move {
             let views = OptionFuture::from(views).await.transpose()?;
-            Arc::new(coordinator).serve_part(part, views).await
+            let coordinator = Arc::new(coordinator);
+            let result = coordinator.clone().serve_part(part, views).await;
+            (coordinator.server.runtime.get_stage_timings())
+                .record_duration(Stage::PartService, arrival_time.elapsed());
+            result
         }
     });
 }

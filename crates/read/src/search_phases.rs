@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use liveshard_model::{Error, NodeId, Result, limits::ResultSize};
 use liveshard_query::{GroupedViews, PageMerge, PageOutput, PageRequest, ViewOrigin, serve_page};
 use liveshard_routing::{CollectionResult, ResolvedCollection};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, Stage};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -68,11 +68,13 @@ pub(crate) async fn search_in_phases(
     resolved: &ResolvedCollection,
     pages: &mut [PageMerge],
 ) -> CollectionResult<()> {
+    let mut stage = Stage::FirstRound;
     loop {
         let reads = plan_reads(pages, reader.transport.get_node_id());
         if reads.is_empty() {
             return Ok(());
         }
+        let _timer = (reader.runtime).start_stage(std::mem::replace(&mut stage, Stage::LaterRound));
         if reads.iter().any(|read| read.1.scanned_origin.is_some()) {
             reader
                 .runtime

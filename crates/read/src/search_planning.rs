@@ -9,7 +9,7 @@ use liveshard_query::{
     CodebookPlan, PageMerge, SearchRequest, estimate_match_count, round_query_vector,
 };
 use liveshard_routing::{get_codebook, get_local_replica};
-use liveshard_runtime::request_scope::announce_cost;
+use liveshard_runtime::{Stage, request_scope::announce_cost};
 use liveshard_shard_map::Collection;
 
 use crate::{
@@ -69,6 +69,7 @@ pub(crate) async fn plan_page(
     collection: &Collection,
     requests: &[SearchRequest],
 ) -> Result<(PageMerge, Option<SearchClass>)> {
+    let _timer = executor.reader.runtime.start_stage(Stage::Planning);
     let deepest = requests.last().expect("a page has a search");
     let node_count = (executor.reader.read_router).estimate_node_count(&collection.config);
     let (probe_plan, class) = plan_probes(executor, collection, deepest).await?.unzip();

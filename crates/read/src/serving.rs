@@ -15,7 +15,7 @@ use liveshard_replica::{ShardReplica, is_schema_outdated};
 use liveshard_replication::{BarrierError, Replication};
 use liveshard_routing::may_be_replaced;
 use liveshard_runtime::{
-    Pool, Runtime,
+    Pool, Runtime, Stage,
     request_scope::{announce_cost, is_request_expensive},
 };
 use liveshard_transfer::Reconciler;
@@ -203,9 +203,11 @@ pub(crate) fn join_view_load<O: ReadOperation>(
 async fn load_views(server: &ReadServer, key: LoadKey) -> Result<LoadedViews, ReadRefusal> {
     let replicas = find_replicas(server, &key)?;
     if key.has_barrier {
+        let _timer = server.runtime.start_stage(Stage::ReadBarrier);
         pass_read_barrier(server, &key.shard_ids, &replicas).await?;
     }
     if !is_request_expensive() {
+        let _timer = server.runtime.start_stage(Stage::ReadQueue);
         server.read_queue.yield_to_executor(&server.runtime).await;
     }
     let mut minimum_version = replicas
@@ -251,6 +253,9 @@ pub(crate) async fn run_operation<O: ReadOperation>(
         _permit = server.read_queue.admit_exact_search().await;
     }
     server.runtime.pass_failpoint("node.read_views").await;
+    let stage =
+        (request.operation.get_pinned_node()).map_or(Stage::FirstRead, |_| Stage::LaterRead);
+    let _timer = server.runtime.start_stage(stage);
     Ok(request
         .operation
         .read_views(&server.runtime, &views)

@@ -14,8 +14,8 @@ use liveshard_model::ClusterVersion;
 use tokio::task::AbortHandle;
 
 use crate::{
-    BulkIo, Disk, Failpoints, MemoryAccount, Network, Reclaimer, RequestScope, SpaceBudget, Task,
-    VolatileFile, memory_budget::MemoryBudget, task::run_job,
+    BulkIo, Disk, Failpoints, MemoryAccount, Network, Reclaimer, RequestScope, SpaceBudget, Stage,
+    StageTimer, StageTimings, Task, VolatileFile, memory_budget::MemoryBudget, task::run_job,
 };
 
 /// The longest step of a log entry that runs on an executor thread.
@@ -80,6 +80,7 @@ struct Services {
     memory_account: Arc<MemoryAccount>,
     memory_budget: Arc<MemoryBudget>,
     space_budget: Arc<SpaceBudget>,
+    stage_timings: Arc<StageTimings>,
     cluster_version: Arc<AtomicU32>,
 }
 
@@ -103,12 +104,22 @@ impl Runtime {
             bulk_io,
             reclaimer,
             space_budget: Arc::default(),
+            stage_timings: Arc::default(),
             cluster_version: Arc::new(ClusterVersion::MINIMUM.0.into()),
         }))
     }
 
     pub fn get_space_budget(&self) -> &Arc<SpaceBudget> {
         &self.0.space_budget
+    }
+
+    pub fn get_stage_timings(&self) -> &StageTimings {
+        &self.0.stage_timings
+    }
+
+    /// Counts the time until the result is dropped toward `stage`.
+    pub fn start_stage(&self, stage: Stage) -> StageTimer<'_> {
+        self.0.stage_timings.start_timer(stage)
     }
 
     /// Returns a runtime that uses `network` and shares everything else with this one.

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, Stage};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -76,6 +76,7 @@ impl FlushScheduler {
             let (scheduler, now) = (self.clone(), Instant::now());
             let flush_time = now + state.compute_delay(budget, now).min(budget.flush_interval);
             drop(state);
+            (runtime.get_stage_timings()).record_duration(Stage::FlushWait, flush_time - now);
             let flush = async move {
                 sleep_until(flush_time).await;
                 scheduler.flush_connections();

@@ -6,7 +6,7 @@ use liveshard_cluster::Cluster;
 use liveshard_model::{GlobalShardId, NodeId};
 use liveshard_replica::{ShardCommand, ShardReplica, is_schema_outdated};
 use liveshard_routing::{get_local_replica, may_be_replaced};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, Stage};
 use liveshard_storage::StorageContext;
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
@@ -82,6 +82,7 @@ pub(crate) async fn propose_locally(
 ) -> ProposalResult {
     let replica = get_local_replica(&server.reconciler, proposal.global_shard_id)
         .ok_or(ProposalFailure::NotOpen)?;
+    let _timer = server.runtime.start_stage(Stage::WriteCommit);
     let (limits, global_shard_id) = (
         server.reconciler.get_write_limits(),
         proposal.global_shard_id,

@@ -1,6 +1,7 @@
 //! The metrics of one node. A scrape reads only local state, so it works in any cluster state.
 
 use liveshard_model::MapVersion;
+use liveshard_runtime::StageTimings;
 use prometheus::{IntGauge, Opts, Registry};
 
 use super::{encode_registry, register_metric, request_metrics::RequestMetrics};
@@ -27,7 +28,7 @@ pub struct NodeMetrics {
 }
 
 impl NodeMetrics {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(stage_timings: &StageTimings) -> Self {
         let registry = Registry::new();
         #[cfg(target_os = "linux")]
         registry
@@ -38,6 +39,7 @@ impl NodeMetrics {
         let build_info = Opts::new("liveshard_build_info", "Always 1")
             .const_label("version", env!("CARGO_PKG_VERSION"));
         register_metric(&registry, IntGauge::with_opts(build_info)).set(1);
+        register_metric(&registry, Ok(stage_timings.get_family().clone()));
         let register_gauge = |name, help| register_metric(&registry, IntGauge::new(name, help));
         Self {
             requests: RequestMetrics::new(&registry),

@@ -105,7 +105,7 @@ impl Server {
             anonymous_clients: AnonymousClients::new(&runtime),
             tls_identity: watch::Sender::new(options.tls.take()),
             is_keep_alive_enabled: AtomicBool::new(true),
-            metrics: NodeMetrics::new(),
+            metrics: NodeMetrics::new(runtime.get_stage_timings()),
             events: EventLog::default(),
             usage: Arc::default(),
             runtime,

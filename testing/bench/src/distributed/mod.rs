@@ -10,7 +10,7 @@ use std::fmt;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
@@ -80,6 +80,7 @@ struct SavedState {
 #[derive(Serialize)]
 struct Window {
     is_redundant: bool,
+    start_unix_seconds: f64,
     #[serde(flatten)]
     traffic: WindowSummary,
 }
@@ -99,9 +100,24 @@ struct LoadReport {
     during_transfers: Option<TrafficSummary>,
 }
 
+/// When client 0 saw each step of the ingestion, in seconds since the Unix epoch.
+#[derive(Serialize)]
+struct IngestionTimes {
+    upload_start: f64,
+    upload_end: f64,
+    indexing_end: f64,
+}
+
+fn to_unix_seconds(time: Instant) -> f64 {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    unix_time.saturating_sub(time.elapsed()).as_secs_f64()
+}
+
 #[derive(Serialize)]
 pub struct DistributedReport {
     options: DistributedOptions,
+    /// `None` if an earlier run has loaded the collection.
+    ingestion: Option<IngestionTimes>,
     loads: Vec<LoadReport>,
     checked_search_count: usize,
     checked_point_count: u64,
@@ -123,9 +139,11 @@ pub async fn measure_distributed_load(options: &DistributedOptions) -> Result<Di
     );
     let deployment = Deployment::from_options(options.common.deployment.clone()).await?;
     let mut group = ClientGroup::connect_clients(partition, &options.group_address).await?;
-    let workload = prepare_workload(options, partition, &deployment, &mut group).await?;
+    let (workload, ingestion) =
+        prepare_workload(options, partition, &deployment, &mut group).await?;
     let mut report = DistributedReport {
         options: options.clone(),
+        ingestion,
         loads: Vec::new(),
         checked_search_count: 0,
         checked_point_count: 0,
@@ -162,7 +180,7 @@ async fn prepare_workload(
     partition: Partition,
     deployment: &Deployment,
     group: &mut ClientGroup,
-) -> Result<Arc<Workload>> {
+) -> Result<(Arc<Workload>, Option<IngestionTimes>)> {
     let (common, traffic) = (&options.common, &options.common.traffic);
     let catalog = open_catalog(&common.collection)?;
     let (query_count, limit) = (traffic.query_count.get(), traffic.limit.get());
@@ -196,7 +214,7 @@ async fn prepare_workload(
     let workload = Arc::new(workload);
     if let Some(ledger) = saved_ledger {
         *workload.ledger.write() = ledger;
-        return Ok(workload);
+        return Ok((workload, None));
     }
     if partition.index == 0 {
         create_collection(&deployment.admins[0], workload.catalog.dimension, common).await?;
@@ -205,14 +223,19 @@ async fn prepare_workload(
     let started_at = Instant::now();
     upload_points(&workload).await?;
     group.exchange_values(()).await?;
-    eprintln!("Uploaded in {:.1?}", started_at.elapsed());
-    if partition.index == 0 {
-        eprintln!(
-            "Green after {:.1?}",
-            wait_until_green(&deployment.admins).await? - started_at
-        );
+    let uploaded_at = Instant::now();
+    eprintln!("Uploaded in {:.1?}", uploaded_at - started_at);
+    if partition.index > 0 {
+        return Ok((workload, None));
     }
-    Ok(workload)
+    let green_at = wait_until_green(&deployment.admins).await?;
+    eprintln!("Green after {:.1?}", green_at - started_at);
+    let times = IngestionTimes {
+        upload_start: to_unix_seconds(started_at),
+        upload_end: to_unix_seconds(uploaded_at),
+        indexing_end: to_unix_seconds(green_at),
+    };
+    Ok((workload, Some(times)))
 }
 
 async fn measure_load(
@@ -320,6 +343,7 @@ async fn measure_load(
         .filter_map(|(index, interval)| {
             Some(Window {
                 is_redundant: index.is_multiple_of(2),
+                start_unix_seconds: to_unix_seconds(interval.start),
                 traffic: WindowSummary::from_samples(
                     samples_by_window.get(&Some(index))?,
                     interval,
@@ -368,6 +392,7 @@ impl fmt::Display for DistributedReport {
             for Window {
                 is_redundant,
                 traffic,
+                ..
             } in &load.windows
             {
                 let state = if *is_redundant {
