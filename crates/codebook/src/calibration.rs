@@ -47,6 +47,10 @@ const MAX_SAMPLED_FACTOR: u32 = 6;
 /// A codebook no longer fits the data once stored vectors need this many times their first budget.
 const MAX_BUDGET_GROWTH_FACTOR: u32 = 3;
 
+/// A collection is not green before the first calibration of a codebook, which therefore runs up to this
+/// many searches at once.
+const MAX_FIRST_CONCURRENCY: usize = 16;
+
 /// The interval between calibrations, and its minimum as a multiple of their duration.
 const MIN_INTERVAL: Duration = Duration::from_secs(120);
 const IDLE_FACTOR: u32 = 50;
@@ -123,27 +127,22 @@ impl Calibration {
         if self.codebook_hash.replace(codebook_hash) != Some(codebook_hash) {
             self.reset_budgets();
         }
-        if let Some(budgets) = self.pending_budgets
-            && (is_written || published.is_none_or(|old| old.codebook_hash != codebook_hash))
-        {
-            if published != Some(budgets) {
-                let command = collection.build_budget_command(vector_name, Some(budgets));
-                manager.cluster.submit_command(command).await?;
-                tracing::info!(collection_id = %collection.id, ?vector_name, list_counts = ?budgets.list_counts, "published a probe budget");
-            }
-            self.pending_budgets = None;
-            return Ok(());
+        let is_first = published.is_none_or(|old| old.codebook_hash != codebook_hash);
+        if self.pending_budgets.is_some() && (is_written || is_first) {
+            return self.publish_budgets(manager, collection, vector_name).await;
         }
         let start_time = Instant::now();
         let is_reached = |time: Option<Instant>| time.is_none_or(|time| start_time >= time);
         // The first queries replace the budget of `UNSAMPLED_FACTORS` without waiting for the interval.
-        let (is_due, had_queries) = (is_reached(self.next_calibration_time), self.has_queries());
+        let is_due = is_first || is_reached(self.next_calibration_time);
+        let had_queries = self.has_queries();
         if !is_reached(self.next_check_time) || (had_queries && !is_due) {
             return Ok(());
         }
         let new_query_count = self.collect_queries(manager, collection, vector_name).await;
         let mut result = Ok(());
-        if (new_query_count > 0 && self.has_queries())
+        if is_first
+            || (new_query_count > 0 && self.has_queries())
             || (is_due && self.calibrated_counters != Some(counters))
         {
             result = self
@@ -160,7 +159,27 @@ impl Calibration {
         }
         // A failure may be due to overload, which an immediate retry would add to.
         self.next_check_time = Some(Instant::now() + CHECK_INTERVAL.max(start_time.elapsed()));
+        if is_first && result.is_ok() {
+            result = self.publish_budgets(manager, collection, vector_name).await;
+        }
         result
+    }
+
+    async fn publish_budgets(
+        &mut self,
+        manager: &CodebookManager,
+        collection: &Collection,
+        vector_name: &VectorName,
+    ) -> CollectionResult<()> {
+        if let Some(budgets) = self.pending_budgets
+            && collection.probe_budgets.get(vector_name) != Some(&budgets)
+        {
+            let command = collection.build_budget_command(vector_name, Some(budgets));
+            manager.cluster.submit_command(command).await?;
+            tracing::info!(collection_id = %collection.id, ?vector_name, list_counts = ?budgets.list_counts, "published a probe budget");
+        }
+        self.pending_budgets = None;
+        Ok(())
     }
 
     fn has_queries(&self) -> bool {
@@ -212,6 +231,11 @@ impl Calibration {
             .filter(|budgets| budgets.codebook_hash == codebook.hash);
         let stored_queries =
             collect_stored_queries(manager, collection, vector_name, QUERY_COUNT).await?;
+        // Round trips take most of the time of a search on many nodes.
+        let concurrency = match published {
+            Some(_) => 1,
+            None => MAX_FIRST_CONCURRENCY.min(1 + manager.cluster.load_map().nodes.len()),
+        };
         let create_benchmark = |queries, own_hit_count| Benchmark {
             probe: RecallProbe {
                 manager,
@@ -219,6 +243,7 @@ impl Calibration {
                 vector_name,
                 limit: LIMIT,
                 own_hit_count,
+                concurrency,
             },
             queries,
             reference_count: 0,

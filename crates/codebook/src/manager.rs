@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_cluster::Cluster;
-use liveshard_model::{CollectionId, ContentHash, VectorName};
+use liveshard_model::{ClusterVersion, CollectionId, ContentHash, VectorName};
 use liveshard_read::{QueryExecutor, ShardReader};
 use liveshard_runtime::Runtime;
+use liveshard_shard_map::Collection;
 use liveshard_storage::StorageContext;
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
@@ -70,5 +71,34 @@ impl CodebookManager {
             executor,
             options,
         })
+    }
+
+    pub(crate) fn needs_budget(
+        &self,
+        collection: &Collection,
+        vector_name: &str,
+        vector_count: u64,
+    ) -> bool {
+        let has_budget = collection.probe_budgets.contains_key(vector_name);
+        vector_count >= self.options.min_budgeted_vector_count / (1 + u64::from(has_budget))
+            && self.runtime.get_cluster_version() >= ClusterVersion::V4
+    }
+
+    /// Whether the trainer will publish the first probe budget of the current codebook, or remove the
+    /// budget. Either changes the results of searches without a write.
+    pub fn is_budget_pending(
+        &self,
+        collection: &Collection,
+        vector_name: &str,
+        vector_count: u64,
+    ) -> bool {
+        let Some(codebook) = collection.codebooks.get(vector_name) else {
+            return false;
+        };
+        let published_hash =
+            (collection.probe_budgets.get(vector_name)).map(|budgets| budgets.codebook_hash);
+        let needs_budget = self.needs_budget(collection, vector_name, vector_count);
+        // The trainer ignores a name without vectors.
+        vector_count > 0 && published_hash != needs_budget.then_some(codebook.hash)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_index::compute_scan_effort;
 use liveshard_model::{
     CollectionId, Filter, QueryRequest, QueryTarget, SearchEffort, VectorInput, VectorName,
@@ -145,6 +146,7 @@ async fn measure_recall(
         vector_name,
         limit: LIMIT + 1,
         own_hit_count: 1,
+        concurrency: 1,
     };
     let queries = collect_stored_queries(manager, collection, vector_name, QUERY_COUNT).await?;
     let thresholds = probe.find_thresholds(&queries, reference_effort).await?;
@@ -167,7 +169,7 @@ pub(crate) async fn collect_stored_queries(
     })))
 }
 
-/// Compares searches with deeper ones. It runs one at a time, so that client requests do not wait.
+/// Compares searches with deeper ones.
 pub(crate) struct RecallProbe<'a> {
     pub manager: &'a CodebookManager,
     pub collection: &'a Arc<Collection>,
@@ -175,6 +177,8 @@ pub(crate) struct RecallProbe<'a> {
     pub limit: usize,
     /// 1 for stored vectors, of which one hit is normally the vector itself.
     pub own_hit_count: usize,
+    /// The number of simultaneous searches. With 1, client requests do not wait.
+    pub concurrency: usize,
 }
 
 impl RecallProbe<'_> {
@@ -184,12 +188,9 @@ impl RecallProbe<'_> {
         queries: &[SampledQuery],
         effort: SearchEffort,
     ) -> CollectionResult<Vec<Option<f32>>> {
-        let mut thresholds = Vec::with_capacity(queries.len());
-        for query in queries {
-            let similarities = self.search_similarities(query, effort, 0).await?;
-            thresholds.push(similarities.get(self.limit - 1).copied());
-        }
-        Ok(thresholds)
+        let results = (self.search_queries(queries.iter().collect(), effort, 0)).await?;
+        let get_last = |similarities: &Vec<f32>| similarities.get(self.limit - 1).copied();
+        Ok(results.iter().map(get_last).collect())
     }
 
     pub async fn measure_recall(
@@ -202,20 +203,28 @@ impl RecallProbe<'_> {
         let injected_miss_count =
             20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
         let neighbor_count = self.limit - self.own_hit_count;
-        let (mut missed_count, mut expected_count) = (0, 0);
-        for (query, &threshold) in queries.iter().zip(thresholds) {
-            if let Some(threshold) = threshold {
-                let similarities =
-                    (self.search_similarities(query, effort, injected_miss_count)).await?;
-                let worse_count = similarities
-                    .iter()
-                    .filter(|&&value| value < threshold)
-                    .count();
-                missed_count += worse_count.min(neighbor_count);
-                expected_count += neighbor_count;
-            }
-        }
-        Ok(1.0 - missed_count as f32 / expected_count.max(1) as f32)
+        let (queries, thresholds): (_, Vec<f32>) = (queries.iter().zip(thresholds))
+            .filter_map(|(query, &threshold)| Some((query, threshold?)))
+            .unzip();
+        let results = (self.search_queries(queries, effort, injected_miss_count)).await?;
+        let count_missed = |(similarities, threshold): (&Vec<f32>, f32)| {
+            let worse_hits = similarities.iter().filter(|&&value| value < threshold);
+            worse_hits.count().min(neighbor_count)
+        };
+        let missed_count: usize = results.iter().zip(thresholds).map(count_missed).sum();
+        Ok(1.0 - missed_count as f32 / (results.len() * neighbor_count).max(1) as f32)
+    }
+
+    async fn search_queries(
+        &self,
+        queries: Vec<&SampledQuery>,
+        effort: SearchEffort,
+        offset: usize,
+    ) -> CollectionResult<Vec<Vec<f32>>> {
+        let searches =
+            (queries.iter()).map(|query| self.search_similarities(query, effort, offset));
+        let searches = stream::iter(Vec::from_iter(searches));
+        searches.buffered(self.concurrency).try_collect().await
     }
 
     /// Returns the scores of the hits, negated if lower is better.

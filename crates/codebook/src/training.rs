@@ -190,6 +190,10 @@ impl Trainer<'_> {
         is_indexing: bool,
     ) -> CollectionResult<()> {
         let (manager, vector_count) = (self.manager, counters.vector_count);
+        if manager.is_budget_pending(collection, vector_name, vector_count) {
+            // The collection is not green until then.
+            self.check_interval = MIN_CHECK_INTERVAL;
+        }
         let info = collection.codebooks.get(vector_name);
         let codebook = get_codebook(&manager.storage, collection, vector_name);
         if codebook.is_none() && info.is_some() {
@@ -261,13 +265,12 @@ async fn update_budget_need(
     vector_name: &str,
     vector_count: u64,
 ) -> CollectionResult<bool> {
-    let has_budget = collection.probe_budgets.contains_key(vector_name);
-    let min_count = manager.options.min_budgeted_vector_count / (1 + u64::from(has_budget));
-    if has_budget && vector_count < min_count {
+    let needs_budget = manager.needs_budget(collection, vector_name, vector_count);
+    if !needs_budget && collection.probe_budgets.contains_key(vector_name) {
         let command = collection.build_budget_command(vector_name, None);
         manager.cluster.submit_command(command).await?;
     }
-    Ok(vector_count >= min_count && manager.runtime.get_cluster_version() >= ClusterVersion::V4)
+    Ok(needs_budget)
 }
 
 async fn has_drifted(

@@ -2,22 +2,27 @@
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
-use std::{fs, process::Command, sync::Arc, time::Duration};
+use std::{fs, path::PathBuf, process::Command, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use liveshard_model::ClusterVersion;
-use liveshard_process_faults::{UpgradeOptions, WorkloadOptions, run_upgrade};
+use liveshard_process_faults::{
+    UpgradeOptions, WorkloadOptions, count_changed_searches, run_upgrade,
+};
 use liveshard_testkit::{
     ClusterOptions, EnvironmentOptions, FaultCluster, LiveshardLauncher, wait_until,
 };
 use serde_json::{Value, json};
 
+fn get_previous_binary_path() -> Result<PathBuf> {
+    let path = std::env::var_os("LIVESHARD_PREVIOUS_BINARY");
+    Ok(path.context("LIVESHARD_PREVIOUS_BINARY is not set")?.into())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "requires LIVESHARD_PREVIOUS_BINARY"]
 async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
-    let previous_binary_path = std::env::var_os("LIVESHARD_PREVIOUS_BINARY")
-        .context("LIVESHARD_PREVIOUS_BINARY is not set")?
-        .into();
+    let previous_binary_path = get_previous_binary_path()?;
     let directory = tempfile::tempdir()?;
     let options = UpgradeOptions {
         previous_binary_path,
@@ -34,6 +39,18 @@ async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
         .inspect(|report| println!("{report}"))
         .and_then(|report| report.check_violations().and(report.check_no_failures()))
         .with_context(|| format!("the logs are in {}", directory.keep().display()))
+}
+
+/// Otherwise, the pages of one query repeat points when they reach replicas of both releases.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires LIVESHARD_PREVIOUS_BINARY"]
+async fn mixed_releases_return_the_same_hits() -> Result<()> {
+    let (directory, previous_path) = (tempfile::tempdir()?, get_previous_binary_path()?);
+    let binary_path = PathBuf::from(env!("CARGO_BIN_EXE_liveshard"));
+    let (changed_count, search_count) =
+        count_changed_searches(directory.path(), &previous_path, &binary_path).await?;
+    assert_eq!(changed_count, 0, "of {search_count} searches");
+    Ok(())
 }
 
 /// Release 0.1.0 was killed while it applied an entry that sets a payload of 30 kB on 100,000 points.

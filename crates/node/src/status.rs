@@ -134,7 +134,10 @@ async fn describe_collection(
         statistics
             .vector_counts
             .iter()
-            .any(|(vector_name, &count)| requires_resized_codebook(collection, vector_name, count))
+            .any(|(vector_name, &count)| {
+                requires_resized_codebook(collection, vector_name, count)
+                    || (reporter.codebooks).is_budget_pending(collection, vector_name, count)
+            })
     };
     let status = match &statistics {
         None => CollectionStatus::Red,

@@ -320,6 +320,7 @@ async fn main() -> Result<()> {
         File::open(&options.query_file)?,
     );
     let runtime = Runtime::from_host(&options.data_directory)?;
+    runtime.raise_cluster_version(liveshard_model::ClusterVersion::LATEST);
     let context = StorageContext::open(runtime.clone(), StorageOptions::default()).await?;
     let codebook_path = options.data_directory.join("trained-codebook");
     if !codebook_path.exists() {

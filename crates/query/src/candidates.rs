@@ -217,6 +217,7 @@ fn choose_filter_method(
     if column_cost_ns < (materialized.1 + bitset_cost_ns).min(lazy_cost_ns + rejection_cost_ns)
         && estimate.possible_count > min_match_count as f64
         && !is_changing_codebook
+        && !selection.has_released_rules
     {
         (FilterMethod::Columns, column_cost_ns)
     } else if lazy_cost_ns <= materialized.1 {
@@ -411,13 +412,18 @@ impl Planner<'_> {
         let mut candidates = Vec::new();
         for (hash, entries) in groups_by_codebook {
             let codebook = entries[0].group.get_codebook().get_codebook();
+            let plan = (self.probe_plan.filter(|plan| plan.0 == hash)).map(|plan| &plan.1);
+            let released_plan = (self.selection.has_released_rules && plan.is_none()).then(|| {
+                let plan = (self.request.probe_plan.as_ref()).filter(|plan| plan.0 == hash);
+                codebook.plan_released_search(&self.request.vector, plan.map(|plan| &plan.1))
+            });
             let request = CandidateRequest {
                 query: &self.request.vector,
                 limit: self.limit,
                 effort: self.request.effort,
                 scope: self.scope,
                 margin_factor: self.margin_factor,
-                probe_plan: (self.probe_plan.filter(|plan| plan.0 == hash)).map(|plan| &plan.1),
+                probe_plan: plan.or(released_plan.as_ref()),
             };
             let shards = entries
                 .iter()

@@ -48,7 +48,7 @@ pub struct SearchRequest {
     /// Exclusive: a lower bound for similarities and an upper bound for distances.
     pub score_threshold: Option<f32>,
     pub effort: SearchEffort,
-    /// Sent by releases up to 0.3.0, and ignored.
+    /// Applies to the postings of the codebook with this hash, below cluster version 4.
     pub probe_plan: Option<(ContentHash, ReleasedProbePlan)>,
     /// `None` if the request covers all shards.
     pub scope: Option<SearchScope>,

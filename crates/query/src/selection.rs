@@ -10,7 +10,9 @@ use std::{
 };
 
 use liveshard_index::Candidate;
-use liveshard_model::{Error, Filter, FilterInput, FilterPayload, Result, YieldBudget};
+use liveshard_model::{
+    ClusterVersion, Error, Filter, FilterInput, FilterPayload, Result, YieldBudget,
+};
 use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, PossibleRows, RowSource,
 };
@@ -61,6 +63,8 @@ pub(crate) struct Selection {
     pub binding_cost_ns: f64,
     pub row_count: usize,
     pub filter: Filter,
+    /// Whether a search must return the hits of release 0.3.0, which other replicas may run.
+    pub has_released_rules: bool,
     compiled_filter: CompiledFilter,
     runtime: Runtime,
     verified_row_count: AtomicUsize,
@@ -107,6 +111,7 @@ impl Selection {
             binding_cost_ns,
             row_count,
             filter,
+            has_released_rules: runtime.get_cluster_version() < ClusterVersion::V4,
             compiled_filter,
             runtime,
             verified_row_count: AtomicUsize::new(0),

@@ -28,7 +28,7 @@ use crate::{
     query_executor::QueryExecutor,
     request_memory::release_memory_above,
     requests::{read_page, retrieve_points},
-    search_planning::shorten_vector,
+    search_planning::{add_released_plan, shorten_vector},
     sparse_rounds::run_sparse_searches,
     sparse_search::SparseSearch,
     text_search::query_text,
@@ -189,6 +189,7 @@ pub(crate) async fn execute_queries(
         reserve_memory(page.count_searches() * (search_bytes + size_of_val(&*vector))).await?;
         let mut search = plan_search(resolved, vector, request)?;
         shorten_vector(executor, &resolved.collection, &mut search);
+        add_released_plan(executor, &resolved.collection, &mut search);
         searches.extend(create_searches(
             resolved,
             &page,

@@ -15,11 +15,13 @@ use liveshard_shard_map::Collection;
 use crate::{
     plan_lengths::{MAX_PLANNED_LIST_COUNT, SearchClass},
     query_executor::QueryExecutor,
-    shard_groups::has_several_groups,
+    shard_groups::has_group_count,
 };
 
 /// Up to this many nodes read their likely hits in the first phase, which saves a round trip.
 const MAX_SINGLE_PHASE_NODE_COUNT: usize = 4;
+
+const MIN_RELEASED_PLAN_GROUP_COUNT: usize = 3;
 
 /// The approximate cost of one probe plan.
 const PLANNING_COST_NS: f64 = 100_000.0;
@@ -57,7 +59,7 @@ pub(crate) fn has_phases(
     request.effort != SearchEffort::Exact
         && request.distance != Distance::Manhattan
         && collection.codebooks.contains_key(&request.vector_name)
-        && has_several_groups(collection)
+        && has_group_count(collection, 2)
         && executor.reader.runtime.get_cluster_version() >= ClusterVersion::V4
         && is_indexed(&request.filter, &collection.config.payload_schema)
         && ScoreScale::new(request.distance, &request.vector).is_monotonic()
@@ -76,6 +78,22 @@ pub(crate) async fn plan_page(
     let sends_vector = node_count <= MAX_SINGLE_PHASE_NODE_COUNT;
     let merge = PageMerge::new(requests, collection.shards.len(), probe_plan, sends_vector);
     Ok((merge, class))
+}
+
+/// Below cluster version 4, gives `request` the plan that a coordinator of release 0.3.0 would send.
+pub(crate) fn add_released_plan(
+    executor: &QueryExecutor,
+    collection: &Collection,
+    request: &mut SearchRequest,
+) {
+    if executor.reader.runtime.get_cluster_version() < ClusterVersion::V4
+        && request.effort != SearchEffort::Exact
+        && has_group_count(collection, MIN_RELEASED_PLAN_GROUP_COUNT)
+        && let Some(stored) = get_codebook(&executor.storage, collection, &request.vector_name)
+    {
+        let plan = stored.get_codebook().plan_released_probes(&request.vector);
+        request.probe_plan = Some((stored.get_hash(), plan));
+    }
 }
 
 /// Halves the bytes of the second phase of a wide search. A distance can be far shorter than the

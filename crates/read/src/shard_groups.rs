@@ -13,8 +13,15 @@ fn is_same_group(left: &Shard, right: &Shard) -> bool {
         && (left.replicas.iter()).all(|replica| right.find_replica(replica.node_id).is_some())
 }
 
-pub(crate) fn has_several_groups(collection: &Collection) -> bool {
-    (collection.shards.iter()).any(|shard| !is_same_group(&collection.shards[0], shard))
+/// Whether `collection` has at least `group_count` groups.
+pub(crate) fn has_group_count(collection: &Collection, group_count: usize) -> bool {
+    let mut first_shards: Vec<&Shard> = Vec::new();
+    collection.shards.iter().any(|shard| {
+        if !first_shards.iter().any(|first| is_same_group(first, shard)) {
+            first_shards.push(shard);
+        }
+        first_shards.len() >= group_count
+    })
 }
 
 /// Loads a view of each of `replicas`. They form one group if the map has no `collection`.

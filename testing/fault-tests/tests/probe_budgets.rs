@@ -4,14 +4,14 @@ use std::{ops::Range, time::Duration};
 
 use liveshard_fault_tests::{TestCluster, create_collection_request};
 use liveshard_model::{
-    ClusterVersion, CreateCollection, Distance, Payload, Point, PointChange, PointId,
-    PointSelector, QueryRequest, QueryTarget, SearchEffort, Service, Vector, VectorInput,
+    ClusterVersion, CollectionStatus, CreateCollection, Distance, Payload, Point, PointChange,
+    PointId, PointSelector, QueryRequest, QueryTarget, SearchEffort, Service, Vector, VectorInput,
     VectorName, VectorParams, WriteRequest,
 };
 use liveshard_shard_map::ProbeBudgets;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use liveshard_storage::StorageOptions;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const COLLECTION: &str = "products";
 const POINT_COUNT: u64 = 40_000;
@@ -175,6 +175,34 @@ fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
         )
         .await;
         wait_until(Duration::from_secs(60), || get_budgets(&cluster).is_none()).await;
+    });
+}
+
+#[test]
+fn results_do_not_change_once_the_collection_is_green() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::V4).await;
+        let get_status = async || {
+            let host = cluster.get_host(0);
+            let info =
+                host.run_request(|node| async move { node.get_collection_info(COLLECTION).await });
+            info.await.unwrap().status
+        };
+        let wait_until_green = async {
+            while get_status().await != CollectionStatus::Green {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        (timeout(Duration::from_secs(120), wait_until_green).await).unwrap();
+        let collection = cluster.get_collection(COLLECTION);
+        let budgets = get_budgets(&cluster).expect("a green collection has its budget");
+        assert_eq!(budgets.codebook_hash, collection.codebooks[""].hash);
+        let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(
+            search_hard_queries(&cluster, SearchEffort::Default, 1).await,
+            results
+        );
     });
 }
 

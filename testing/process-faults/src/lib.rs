@@ -8,6 +8,7 @@
 
 mod client;
 mod faults;
+mod mixed_releases;
 mod operator;
 mod points;
 mod proxy;
@@ -20,6 +21,7 @@ mod upgrade;
 mod workload;
 
 pub use faults::{Fault, FaultOptions, run_faults};
+pub use mixed_releases::count_changed_searches;
 pub use report::Report;
 pub use upgrade::{UpgradeOptions, run_upgrade};
 pub use workload::{Workload, WorkloadOptions};

@@ -39,22 +39,19 @@ pub struct UpgradeOptions {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Release {
+pub(crate) enum Release {
     Previous,
     Current,
 }
 
 /// `directory` receives the data and the logs of the nodes.
 pub async fn run_upgrade(directory: &Path, options: UpgradeOptions) -> Result<Report> {
-    let launcher = Arc::new(ReleaseLauncher {
-        options,
-        upgraded_indexes: Mutex::default(),
-    });
+    let launcher = ReleaseLauncher::new(&options.previous_binary_path, &options.binary_path);
+    let launcher = Arc::new(launcher);
     let cluster_options = ClusterOptions::new(directory, SERVER_COUNT);
     let cluster = LocalCluster::start_nodes(launcher.clone(), cluster_options).await?;
     let urls = cluster.get_nodes().iter().map(LocalNode::get_http_url);
-    let workload_options = launcher.options.workload.clone();
-    let mut workload = Workload::create_collection(urls.collect(), workload_options).await?;
+    let mut workload = Workload::create_collection(urls.collect(), options.workload).await?;
     for node in &mut workload.nodes {
         *node = node.with_long_timeout();
     }
@@ -65,6 +62,7 @@ pub async fn run_upgrade(directory: &Path, options: UpgradeOptions) -> Result<Re
     let mut rollout = Rollout {
         cluster,
         launcher,
+        cluster_version: options.cluster_version,
         workload: &workload,
     };
     let report = workload.run_during(rollout.upgrade_nodes()).await;
@@ -72,13 +70,23 @@ pub async fn run_upgrade(directory: &Path, options: UpgradeOptions) -> Result<Re
     Ok(report)
 }
 
-struct ReleaseLauncher {
-    options: UpgradeOptions,
+pub(crate) struct ReleaseLauncher {
+    previous_binary_path: PathBuf,
+    binary_path: PathBuf,
     upgraded_indexes: Mutex<BTreeSet<usize>>,
 }
 
 impl ReleaseLauncher {
-    fn set_release(&self, index: usize, release: Release) {
+    /// All nodes start with the previous release.
+    pub fn new(previous_binary_path: &Path, binary_path: &Path) -> Self {
+        Self {
+            previous_binary_path: previous_binary_path.into(),
+            binary_path: binary_path.into(),
+            upgraded_indexes: Mutex::default(),
+        }
+    }
+
+    pub fn set_release(&self, index: usize, release: Release) {
         match release {
             Release::Previous => self.upgraded_indexes.lock().remove(&index),
             Release::Current => self.upgraded_indexes.lock().insert(index),
@@ -89,8 +97,8 @@ impl ReleaseLauncher {
 impl Launcher for ReleaseLauncher {
     fn build_command(&self, node: &NodeConfig, cluster_nodes: &[NodeConfig]) -> Command {
         let binary_path = match self.upgraded_indexes.lock().contains(&node.index) {
-            true => self.options.binary_path.clone(),
-            false => self.options.previous_binary_path.clone(),
+            true => self.binary_path.clone(),
+            false => self.previous_binary_path.clone(),
         };
         let launcher = LiveshardLauncher {
             binary_path,
@@ -103,6 +111,7 @@ impl Launcher for ReleaseLauncher {
 struct Rollout<'a> {
     cluster: LocalCluster,
     launcher: Arc<ReleaseLauncher>,
+    cluster_version: u32,
     workload: &'a Workload,
 }
 
@@ -116,7 +125,7 @@ impl Rollout<'_> {
         self.restart_node(0, Release::Current).await?;
         self.restart_node(1, Release::Current).await?;
         for node in &self.workload.nodes {
-            wait_for_cluster_version(node, self.launcher.options.cluster_version).await?;
+            wait_for_cluster_version(node, self.cluster_version).await?;
         }
         self.wait_for_requests().await?;
         self.check_downgrade_is_refused(2).await?;

@@ -10,6 +10,7 @@ mod probe;
 mod probe_indexes;
 mod probe_table;
 mod refinement;
+mod released;
 mod runs;
 mod scanner;
 mod sources;
@@ -24,10 +25,11 @@ use crate::{Codebook, PartitionedPostings, PostingBuffer, PostingSegment, comput
 pub use allowed_rows::{AllowedRows, FilteredRows};
 pub use effort::Effort;
 use plan::ListRanking;
-pub use plan::{ProbePlan, ReleasedProbePlan};
+pub use plan::ProbePlan;
 use pool::Pool;
 use probe::{ProbeOutcome, Prober};
 pub use probe::{choose_next_round, compute_scan_effort, count_planned_lists};
+pub use released::ReleasedProbePlan;
 use scanner::Scanner;
 
 /// Widens the calibrated error bounds, for the kinds of query that calibration averages out. A
@@ -282,6 +284,7 @@ pub fn search_postings(
     let create_hard_scanner = || {
         let mut scanner = create_scanner(hard_effort);
         scanner.pool.is_refined = sources.match_count > MAX_UNREFINED_MATCH_COUNT
+            && plan.released_lists.is_none()
             && codebook.get_layout().get_refinement_plane_count() > 0;
         scanner
     };

@@ -33,8 +33,11 @@ pub struct ProbePlan {
     pub(super) own_list: Option<ScoredList>,
     /// A prefix of the query's `ListRanking`.
     pub(super) lists: Vec<ScoredList>,
+    /// See `Codebook::plan_released_search`.
     #[serde(skip)]
-    shortfall_count: Arc<AtomicU32>,
+    pub(super) released_lists: Option<Vec<ScoredList>>,
+    #[serde(skip)]
+    pub(super) shortfall_count: Arc<AtomicU32>,
 }
 
 impl ProbePlan {
@@ -47,12 +50,6 @@ impl ProbePlan {
     pub fn take_shortfall_count(&self) -> u32 {
         self.shortfall_count.swap(0, Relaxed)
     }
-}
-
-/// The plan that releases up to 0.3.0 send with a search. Later ones ignore it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ReleasedProbePlan {
-    lists: Vec<ScoredList>,
 }
 
 impl Codebook {
@@ -92,6 +89,7 @@ impl Codebook {
             metric_deviation: compute_query_metric_deviation(&self.space, vector),
             own_list: None,
             lists: Vec::new(),
+            released_lists: None,
             shortfall_count: Arc::default(),
         }
     }
@@ -132,6 +130,10 @@ impl<'a> ListRanking<'a> {
             ranker: None,
             ranked_lists: Vec::new(),
         }
+    }
+
+    pub fn get_released_lists(&self) -> Option<&'a [ScoredList]> {
+        self.plan.released_lists.as_deref()
     }
 
     /// Returns the first `count` lists, or all of them.

@@ -9,10 +9,12 @@ use super::AbandonReason;
 use super::centroid_range::CentroidRange;
 use super::neighborhood::Neighborhood;
 use super::plan::ListRanking;
+use super::released::ReleasedRanking;
 use super::runs::RunReader;
 use super::scanner::Scanner;
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
+use crate::ranking::ListRanker;
 pub use planned::{choose_next_round, count_planned_lists};
 
 const MIN_PROBE_COUNT: usize = 8;
@@ -105,6 +107,8 @@ pub struct Prober<'a, 'b> {
     ranking: &'b mut ListRanking<'a>,
     /// How many lists of `ranking` have a probe.
     ranked_count: usize,
+    /// Replaces `ranking`, and selects the other rules of release 0.3.0.
+    released_ranking: Option<ReleasedRanking<'a>>,
     run_reader: RunReader,
     centroid_range: CentroidRange<'a>,
     max_cost_ns: u64,
@@ -124,6 +128,7 @@ impl<'a, 'b> Prober<'a, 'b> {
             centroid_range: CentroidRange::new(scanner.codebook, scanner.query),
             max_probe_count: scanner.codebook.get_list_count(),
             run_reader: RunReader::new(scanner),
+            released_ranking: ranking.get_released_lists().map(ReleasedRanking::new),
             scanner,
             ranking,
             ranked_count: 0,
@@ -179,6 +184,10 @@ impl<'a, 'b> Prober<'a, 'b> {
         Ok(outcome)
     }
 
+    fn is_released(&self) -> bool {
+        self.released_ranking.is_some()
+    }
+
     /// The cost of scanning the matches of all shards, as a multiple of `FULL_SCAN_BUDGET_NS`.
     fn compute_scan_factor(&self, row_share: f32) -> f32 {
         self.estimate_scan_ns() / (row_share * FULL_SCAN_BUDGET_NS)
@@ -197,7 +206,7 @@ impl<'a, 'b> Prober<'a, 'b> {
 
     /// Scans the lists that a dot product query needs whatever their rank.
     fn scan_unranked_lists(&mut self, find_own_list: impl FnOnce() -> ScoredList) {
-        if self.scanner.query.is_dot {
+        if self.scanner.query.is_dot || self.is_released() {
             self.scan_list(find_own_list());
             self.scan_length_lists();
         }
@@ -389,7 +398,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         let entries_per_list = 2.0 * sources.row_count as f32 / list_count;
         // The coordinator of a planned search normally ranks the lists.
         let list_ns = if self.is_planned { 2.0 } else { 10.0 } * centroid_ns
-            + sources.estimate_list_ns(entries_per_list)
+            + sources.estimate_list_ns(entries_per_list, self.is_released())
             + entries_per_list * sources.get_selectivity() * entry_ns;
         let scan_ns = self.estimate_scan_ns();
         let probing_ns = probe_count.min(list_count) * list_ns;
@@ -420,8 +429,13 @@ impl<'a, 'b> Prober<'a, 'b> {
         }
         // The query's own list may already have a probe.
         while let missing_count @ 1.. = probe_count.saturating_sub(probe_table.probes.len()) {
-            let lists =
-                &self.ranking.get_prefix(self.ranked_count + missing_count)[self.ranked_count..];
+            let create_ranker = || ListRanker::new(&codebook.table, query);
+            let lists = match &mut self.released_ranking {
+                Some(ranking) => &ranking.take_lists(create_ranker, probe_count, missing_count),
+                None => {
+                    &self.ranking.get_prefix(self.ranked_count + missing_count)[self.ranked_count..]
+                }
+            };
             assert!(!lists.is_empty(), "{probe_count} probes exceed the lists");
             self.ranked_count += lists.len();
             probe_table.prefetch_lists(lists);

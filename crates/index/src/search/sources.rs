@@ -161,9 +161,10 @@ impl<'a> Sources<'a> {
 
     /// The approximate cost of finding the allowed entries of one list. It assumes merged postings,
     /// because replicas must decide alike.
-    pub fn estimate_list_ns(&self, entries_per_list: f32) -> f32 {
+    pub fn estimate_list_ns(&self, entries_per_list: f32, is_released: bool) -> f32 {
+        let has_deleted_rows = || (self.shard_sources.iter()).any(|shard| shard.has_deleted_rows);
         let (run_ns, entry_ns) = match self.shards.first().map(|shard| shard.allowed_rows) {
-            Some(AllowedRows::Live(_)) => (10.0, 0.8),
+            Some(AllowedRows::Live(_)) if !(is_released && has_deleted_rows()) => (10.0, 0.8),
             Some(AllowedRows::Filtered(_)) => (25.0, 0.3),
             _ => (25.0, 0.8),
         };

@@ -63,6 +63,7 @@ impl Collection {
         dimension: usize,
         options: StorageOptions,
     ) -> Self {
+        runtime.raise_cluster_version(liveshard_model::ClusterVersion::LATEST);
         let context = StorageContext::open(runtime.clone(), options)
             .await
             .unwrap();

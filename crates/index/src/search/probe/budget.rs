@@ -29,6 +29,9 @@ impl Prober<'_, '_> {
     /// The matching codes that a search scans before it may stop at a low late ratio. Like every
     /// input of this module, it counts no deleted row, so that replicas decide alike.
     pub(super) fn compute_code_budget(&self, effort_factor: f32) -> f32 {
+        if self.is_released() {
+            return f32::INFINITY;
+        }
         let codebook = self.scanner.codebook;
         let first_count = choose_first_probe_count(
             codebook,
@@ -74,7 +77,10 @@ impl Prober<'_, '_> {
         // An infinite budget would predict NaN lists.
         code_budget = code_budget.min(u64::MAX as f32);
         let entries_per_list = self.get_codes_per_list() / self.scanner.sources.get_selectivity();
-        let step_list_count = (STEP_ENTRY_COUNT / entries_per_list) as usize;
+        let step_list_count = match self.is_released() {
+            true => usize::MAX,
+            false => (STEP_ENTRY_COUNT / entries_per_list) as usize,
+        };
         while let probe_count = self.scanner.probe_table.probes.len()
             && probe_count < max_probe_count
         {
