@@ -168,25 +168,19 @@ impl PointTable {
         self.hash_bounds = Some((min.min(hash), max.max(hash)));
     }
 
-    pub fn sort_loaded_points(&mut self) {
-        let mut points: Vec<_> = self
-            .live_rows
-            .iter()
-            .map(|row| (self.get_id(row), row))
-            .collect();
-        points.sort_unstable();
-        let create_leaf = |points: &[(PointId, Row)]| {
-            let entries = points.iter().map(|&(id, row)| LeafEntry::new(id, row));
-            (points[0].0, Arc::from_iter(entries))
+    /// Returns whether their ids are distinct.
+    pub fn sort_loaded_points(&mut self) -> bool {
+        let mut entries = Vec::with_capacity(self.live_rows.len());
+        entries.extend((self.live_rows.iter()).map(|row| LeafEntry::new(self.get_id(row), row)));
+        let compare_ids = |&left: &LeafEntry, &right: &LeafEntry| {
+            ({ left.id_prefix }.cmp(&{ right.id_prefix }))
+                .then_with(|| self.get_id(left.row).cmp(&self.get_id(right.row)))
         };
-        self.leaves = points.chunks(MAX_LEAF_LEN).map(create_leaf).collect();
-    }
-
-    pub fn has_distinct_ids(&self) -> bool {
-        let entries = self.leaves.values().flat_map(|leaf| leaf.iter());
-        entries
-            .map(|entry| self.get_id(entry.row))
-            .is_sorted_by(|left, right| left < right)
+        entries.sort_unstable_by(compare_ids);
+        let is_distinct = entries.is_sorted_by(|left, right| compare_ids(left, right).is_lt());
+        let create_leaf = |leaf: &[LeafEntry]| (self.get_id(leaf[0].row), Arc::<[_]>::from(leaf));
+        self.leaves = entries.chunks(MAX_LEAF_LEN).map(create_leaf).collect();
+        is_distinct
     }
 
     /// Maps `id` to `row`, or to nothing, and returns its previous row.

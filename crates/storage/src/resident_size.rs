@@ -39,6 +39,8 @@ fn estimate_column_bytes(column: &VectorColumn) -> u64 {
             let dimension = column.get_params().dimension as u64;
             segment_bytes + other_row_count * (MIN_CODE_BYTES + dimension / 4)
         }
+        // Until merges free them, the rows that have moved to another codebook are in both groups.
+        None if column.groups.len() > 1 => segment_bytes,
         None => segment_bytes / segment_row_count * row_count,
     };
     row_count * RECORD_BYTES + code_bytes

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream};
 use liveshard_index::{FormatError, PostingSegment};
 use liveshard_model::{ContentHash, Error, FieldType, JsonPath, Result};
 use liveshard_payload_index::{FieldIndex, FieldIndexBuilder};
@@ -16,25 +16,22 @@ use tokio::time::Instant;
 use super::{
     Checkpoint, DECODED_SIZE_FACTOR, MANIFEST_FILE_NAME, Manifest,
     field_file::decode_field_file,
-    manifest::{ExtentContent, LogEntry},
     obsolete_rows::{FileEntry, ObsoleteRows},
+    point_lookups::{open_record_files, restore_lookups},
     row_table::{
         POINT_FORMAT, PointFile, RowFile, RowTables, TableKey, compute_row_weight,
         compute_sparse_weight,
     },
-    validation::{check_invariant, validate_log, validate_view},
+    validation::{check_invariant, validate_view},
 };
 use crate::{
-    StorageContext, StoredCodebook, StoredFile, VectorColumn, View,
-    files::FileDirectory,
-    posting_group::Segment,
-    records::{Extent, Layout, LayoutSnapshot, RecordFile, RecordLog, collect_sequences},
-    replica::Replica,
-    state::State,
+    StorageContext, StoredCodebook, StoredFile, VectorColumn, View, files::FileDirectory,
+    posting_group::Segment, records::RecordLog, replica::Replica, state::State,
     term_budget::TermBudget,
 };
 
-const PARALLEL_FOOTER_READS: usize = 16;
+/// These have most bytes of a replica. With this many at a time, they take less time than a field.
+const PARALLEL_POSTING_FILES: usize = 4;
 /// The weight of the rows whose term reservations are released together.
 const FIELD_BATCH_WEIGHT: u64 = 1 << 18;
 
@@ -99,6 +96,7 @@ pub(super) async fn load_checkpoint(
             &checkpoint,
             key,
             policy,
+            PARALLEL_POSTING_FILES,
             runtime.clone(),
             load_posting_file,
         )
@@ -111,6 +109,7 @@ pub(super) async fn load_checkpoint(
             &checkpoint,
             key,
             policy,
+            1,
             context.term_budget.clone(),
             load_sparse_file,
         )
@@ -131,18 +130,18 @@ pub(super) async fn load_checkpoint(
         create_empty_view(manifest),
         load_point_file,
     );
-    let (point_table, field_tables, posting_tables, sparse_tables, record_files) = futures::try_join!(
-        point_table,
-        field_tables,
-        posting_tables,
-        sparse_tables,
-        record_files
-    )?;
+    let add_path = |error: io::Error| Error::Internal(format!("{}: {error}", path.display()));
+    let points = async {
+        let (mut table, record_files) = futures::try_join!(point_table, record_files)?;
+        let layouts = restore_lookups(&runtime, &mut table.2, manifest, record_files).await;
+        Ok((table, layouts.map_err(add_path)?))
+    };
+    let (points, field_tables, posting_tables, sparse_tables) =
+        futures::try_join!(points, field_tables, posting_tables, sparse_tables)?;
 
     let now = Instant::now();
     let assemble_replica = move || {
-        let (key, files, mut view) = point_table;
-        view.points.sort_loaded_points();
+        let ((key, files, mut view), layouts) = points;
         checkpoint.row_tables.insert(key, files);
         for (path, table) in checkpoint.manifest.indexed_fields.keys().zip(field_tables) {
             let Some((key, files, index)) = table else {
@@ -178,24 +177,6 @@ pub(super) async fn load_checkpoint(
             }
             checkpoint.row_tables.insert(key, files);
         }
-        let row_sets: Vec<_> = [view.get_live_rows()]
-            .into_iter()
-            .chain(view.columns.iter().map(|column| &column.rows))
-            .cloned()
-            .collect();
-        let layouts = record_files
-            .into_iter()
-            .enumerate()
-            .map(|(log_number, files)| {
-                let entry = &checkpoint.manifest.logs[log_number];
-                restore_log(
-                    view.get_log_mut(log_number),
-                    entry,
-                    files,
-                    row_sets[log_number].iter(),
-                )
-            })
-            .collect::<io::Result<_>>()?;
         validate_view(&view)?;
         for (key, mut files, parts) in sparse_tables {
             if let TableKey::SparsePostings { column_index } = key {
@@ -214,7 +195,7 @@ pub(super) async fn load_checkpoint(
     let result = runtime
         .run_blocking(Pool::Background, assemble_replica)
         .await;
-    result.map_err(|error: io::Error| Error::Internal(format!("{}: {error}", path.display())))
+    result.map_err(add_path)
 }
 
 async fn read_checkpoint(
@@ -279,7 +260,10 @@ pub(super) fn reference_files(
     }
 }
 
-fn find_listed_file(checkpoint: &Checkpoint, hash: ContentHash) -> Result<Arc<StoredFile>> {
+pub(super) fn find_listed_file(
+    checkpoint: &Checkpoint,
+    hash: ContentHash,
+) -> Result<Arc<StoredFile>> {
     let file = checkpoint.files.get(&hash).cloned();
     file.ok_or_else(|| Error::Internal(format!("manifest has no descriptor of file {hash}")))
 }
@@ -468,13 +452,19 @@ async fn load_posting_table<I: Clone + Send + 'static, S: Send + 'static, E: ToS
     checkpoint: &Checkpoint,
     key: &TableKey,
     policy: IndexErrorPolicy,
+    parallel_file_count: usize,
     input: I,
     load_file: FileLoader<(I, Vec<S>), E>,
 ) -> Result<LoadedTable<Vec<S>>> {
     let (mut row_files, mut segments) = (Vec::new(), Vec::new());
-    for entry in &checkpoint.manifest.row_tables[key] {
+    let entries = checkpoint.manifest.row_tables[key].clone();
+    let load_entry = |entry| {
         let value = ((input.clone(), Vec::new()), ObsoleteRows::default());
-        let result = load_row_file(context, checkpoint, entry.clone(), value, load_file).await;
+        load_row_file(context, checkpoint, entry, value, load_file)
+    };
+    let loads = Vec::from_iter(entries.into_iter().map(load_entry));
+    let mut results = stream::iter(loads).buffered(parallel_file_count);
+    while let Some(result) = results.next().await {
         if let Some((((_, file_segments), _), row_file)) = policy.filter_result(result)?
             && !file_segments.is_empty()
         {
@@ -529,46 +519,4 @@ fn attach_sparse_file(column: &mut VectorColumn, file: &mut RowFile, part: Part)
     file.mean_row_weight = weights.sum::<u64>() as f64 / rows.len().max(1) as f64;
     column.attach_sparse_part(0..0, part, rows, &RoaringBitmap::new());
     Ok(())
-}
-
-async fn open_record_files(
-    checkpoint: &Checkpoint,
-    entry: &LogEntry,
-) -> Result<Vec<Arc<RecordFile>>> {
-    let mut files = Vec::new();
-    for batch in entry.files.chunks(PARALLEL_FOOTER_READS) {
-        let opening = try_join_all(batch.iter().map(|&(hash, footer_offset)| async move {
-            RecordFile::open(find_listed_file(checkpoint, hash)?, footer_offset).await
-        }));
-        files.extend(opening.await?);
-    }
-    Ok(files)
-}
-
-fn restore_log(
-    log: &mut RecordLog,
-    entry: &LogEntry,
-    files: Vec<Arc<RecordFile>>,
-    live_rows: impl Iterator<Item = Row>,
-) -> io::Result<Layout> {
-    let extents = entry.extents.iter().map(|(content, mean_record_bytes)| {
-        let sequences = match content {
-            ExtentContent::File(position) => {
-                Arc::new(collect_sequences(files[*position].iterate_sequences()))
-            }
-            ExtentContent::Planned(sequences) => sequences.clone(),
-        };
-        Extent::new(sequences, *mean_record_bytes)
-    });
-    let snapshot = LayoutSnapshot {
-        extents: extents.collect(),
-        tail_sequence: entry.tail_sequence,
-        tail_bytes: entry.tail_bytes,
-    };
-    let mut live_sequences: Vec<_> = live_rows.map(|row| log.get_sequence(row)).collect();
-    live_sequences.sort_unstable();
-    validate_log(entry, &files, &snapshot.extents, &live_sequences)?;
-    log.files = Arc::new(files);
-    log.active_buffer.sequences = entry.next_sequence..entry.next_sequence;
-    Ok(Layout::new(snapshot, log, &live_sequences))
 }

@@ -9,6 +9,7 @@ mod loader;
 mod manifest;
 mod obsolete_rows;
 mod omitted_tables;
+mod point_lookups;
 mod queue;
 mod row_table;
 mod table_space;

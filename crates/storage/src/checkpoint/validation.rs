@@ -120,7 +120,6 @@ pub(super) fn validate_log(
 }
 
 pub(super) fn validate_view(view: &View) -> io::Result<()> {
-    check_invariant(view.points.has_distinct_ids(), "distinct point ids")?;
     for column in &view.columns {
         let params = column.get_params();
         let mut lengths = column

@@ -17,6 +17,9 @@ use crate::{
     state::State,
 };
 
+/// The files and buffers of a view stay in use for this many batches. Indexing a large shard takes hours.
+const BATCHES_PER_VIEW: usize = 256;
+
 pub(super) fn is_due(state: &State) -> bool {
     state.row_allocator.newly_retired_count >= state.context.options.batch_rows
         || !find_indexable_columns(&state.view, &state.context).is_empty()
@@ -83,26 +86,41 @@ async fn index_column(
 ) -> Result<()> {
     let _permit = replica.context.indexing_permits.acquire().await;
     let column = replica.fetch_applied_view().await.columns[column_index].clone();
-    let (hash, sorted_column) = (codebook.get_hash(), column.clone());
+    let hash = codebook.get_hash();
     let job = move || {
-        sorted_column.log.sort_rows(
-            sorted_column
-                .iterate_stale_row_sets(hash)
-                .flat_map(|rows| rows.iter()),
-        )
+        let rows = column.iterate_stale_row_sets(hash);
+        column.log.sort_rows(rows.flat_map(|rows| rows.iter()))
     };
     let rows = replica.run_in_background(job).await;
+    for rows in rows.chunks(BATCHES_PER_VIEW * replica.get_options().batch_rows) {
+        if !index_rows(replica, column_index, &codebook, rows).await? {
+            break;
+        }
+    }
+    Ok(())
+}
 
+/// Indexes those of the stale `rows` that still have their vectors. Returns whether `codebook` has
+/// remained the target.
+async fn index_rows(
+    replica: &Arc<Replica>,
+    column_index: usize,
+    codebook: &Arc<StoredCodebook>,
+    rows: &[Row],
+) -> Result<bool> {
+    // Merges free the previous postings only if no view has them.
+    let mut column = VectorColumn::clone(&replica.fetch_applied_view().await.columns[column_index]);
+    column.groups.clear();
+    let rows = Vec::from_iter((rows.iter().copied()).filter(|&row| column.rows.contains(row)));
+    let (hash, column) = (codebook.get_hash(), &column);
+    let encode_batch = |rows| async move {
+        let byte_count = column.log.estimate_bulk_read_bytes(rows);
+        let _memory = (replica.context.indexing_memory.reserve_bytes(byte_count)).await;
+        encode_rows(replica, column, codebook.clone(), rows).await
+    };
     let batch_rows = replica.get_options().batch_rows;
-    let mut segments = stream::iter((0..rows.len()).step_by(batch_rows))
-        .map(|start| {
-            encode_rows(
-                replica,
-                &column,
-                codebook.clone(),
-                &rows[start..rows.len().min(start + batch_rows)],
-            )
-        })
+    let batches = (column.log).split_batches(&rows, batch_rows, |row| column.log.get_sequence(row));
+    let mut segments = stream::iter(Vec::from_iter(batches.map(encode_batch)))
         .buffered(replica.get_runtime().get_thread_count(Pool::Background) + 1);
     while let Some(segment) = segments.try_next().await? {
         replica
@@ -128,10 +146,10 @@ async fn index_column(
             is_target
         };
         if !replica.submit_update(install_segment).await {
-            break;
+            return Ok(false);
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 pub(crate) async fn encode_rows(

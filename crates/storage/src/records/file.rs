@@ -199,6 +199,16 @@ impl RecordFile {
             .map(|index| self.offsets.get_value(index + 1) - self.offsets.get_value(index))
     }
 
+    /// `sequences` ascend, and are records of this file.
+    pub fn sum_record_bytes(&self, sequences: impl Iterator<Item = u64>) -> u64 {
+        let mut records = self.iterate_sequences().zip(self.iterate_record_lengths());
+        let find_length = |sequence| {
+            let record = records.find(|&(stored, _)| stored == sequence);
+            record.expect("the file has the record").1
+        };
+        sequences.map(find_length).sum()
+    }
+
     pub fn iterate_sequences(&self) -> impl Iterator<Item = u64> {
         (0..self.checksums.len()).map(|index| self.sequences.get_value(index))
     }

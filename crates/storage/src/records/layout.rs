@@ -311,9 +311,13 @@ pub(crate) fn collect_sequences(sequences: impl Iterator<Item = u64>) -> Roaring
     )
 }
 
+/// All `sequences` are in the files of `log`.
 fn sum_record_bytes(log: &RecordLog, sequences: &RoaringTreemap) -> u64 {
-    sequences
-        .iter()
-        .map(|sequence| log.get_record_len(sequence) as u64)
-        .sum()
+    let (mut sequences, mut byte_count) = (sequences.iter().peekable(), 0);
+    while let Some(&first_sequence) = sequences.peek() {
+        let file = log.find_file(first_sequence);
+        let is_in_file = |&sequence: &u64| sequence <= file.last_sequence;
+        byte_count += file.sum_record_bytes(sequences.peeking_take_while(is_in_file));
+    }
+    byte_count
 }

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use itertools::Itertools;
 use liveshard_model::Result;
 use liveshard_rows::{Row, prefetch_address};
 use liveshard_runtime::{BulkClass, read_file_ranges};
@@ -19,10 +20,26 @@ pub(crate) enum ReadPriority {
     Bulk,
 }
 
+/// A bulk read includes a gap of up to this size between two of its records.
+const MAX_BULK_GAP_BYTES: u64 = 32 << 10;
+
 impl RecordLog {
     pub async fn read_rows(&self, rows: &[Row], priority: ReadPriority) -> Result<Vec<Bytes>> {
         let rows: Vec<_> = rows.iter().map(|&row| (self, row)).collect();
         Self::read_scattered_rows(&rows, priority).await
+    }
+
+    /// The memory that a bulk read of `rows` holds, including the records between them. The rows are in
+    /// disk order, and all records have about the size of the first.
+    pub fn estimate_bulk_read_bytes(&self, rows: &[Row]) -> u64 {
+        let sequences = rows.iter().map(|&row| self.get_sequence(row));
+        let first_sequence = sequences.clone().next();
+        let record_bytes =
+            first_sequence.map_or(0, |sequence| self.get_record_len(sequence) as u64);
+        let gaps = (sequences.tuple_windows())
+            .map(|(previous, next)| (next - previous - 1).saturating_mul(record_bytes));
+        let gap_bytes: u64 = gaps.filter(|&bytes| bytes <= MAX_BULK_GAP_BYTES).sum();
+        rows.len() as u64 * record_bytes + gap_bytes
     }
 
     /// Like `read_rows`, for rows of any logs.
@@ -53,7 +70,7 @@ impl RecordLog {
     ) -> Result<Vec<Bytes>> {
         let (max_gap_bytes, max_parallel_reads) = match priority {
             ReadPriority::Foreground => (0, usize::MAX),
-            ReadPriority::Bulk => (32 << 10, 8),
+            ReadPriority::Bulk => (MAX_BULK_GAP_BYTES, 8),
         };
         let mut records = vec![Bytes::new(); sequences.len()];
         // Each step of the lookup is a loop of its own, so that the cache misses of different

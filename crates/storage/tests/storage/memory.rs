@@ -5,12 +5,14 @@ use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use liveshard_model::{
-    Condition, FieldType, Filter, PayloadUpdate, PointChange, PointId, Predicate, TextMode,
-    TextParams, Tokenizer,
+    Condition, Distance, FieldType, Filter, Payload, PayloadUpdate, Point, PointChange, PointId,
+    Predicate, TextMode, TextParams, Tokenizer, VectorParams,
 };
 use liveshard_payload_index::CompiledFilter;
 use liveshard_simulator::{SimulatedNode, run_simulation};
-use liveshard_storage::{ReplicaStore, ShardWrite, StorageContext, StorageOptions, WriteOutcome};
+use liveshard_storage::{
+    IndexTargets, ReplicaStore, ShardWrite, StorageContext, StorageOptions, WriteOutcome,
+};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -329,5 +331,54 @@ fn large_write_leaves_text_postings_to_a_background_job() {
         sleep(Duration::from_secs(5)).await;
         assert!(!has_stale_postings());
         assert_eq!(["word0", "word1"].map(count_matches), [15, 95]);
+    });
+}
+
+#[test]
+fn reindexing_frees_the_previous_postings_as_it_proceeds() {
+    run_simulation(1, async |simulation| {
+        let params = VectorParams::from_dense(256, Distance::Euclid);
+        let options = StorageOptions {
+            max_segment_rows: 1024,
+            batch_rows: 16,
+            stagger_delay: Duration::from_millis(1),
+            ..StorageOptions::default()
+        };
+        let (node, schema) = (simulation.add_node("a"), [(String::new(), params)].into());
+        let mut replica = TestReplica::create_with(node.clone(), options, &schema).await;
+        let mut workload = Workload::new(1);
+        let points = (0..4000).map(|id| {
+            let point = Point {
+                id: PointId::Integer(id),
+                vectors: [(String::new(), workload.generate_vector(params.dimension))].into(),
+                payload: Payload::default(),
+            };
+            point.into()
+        });
+        (replica.apply_write(ShardWrite::Upsert(points.collect()))).await;
+        replica.take_final_checkpoint().await;
+        node.get_disk().set_latency_ms(20..=20);
+
+        let account = node.get_runtime().get_memory_account().clone();
+        let index_vectors = async |seed| {
+            let (hash, codebook) = create_codebook(params, seed);
+            let codebooks = replica.context.get_codebook_store();
+            let _codebook = codebooks.save_codebook(codebook.to_bytes()).await.unwrap();
+            replica.store.set_index_targets(IndexTargets {
+                codebooks: [(String::new(), hash)].into(),
+                ..IndexTargets::default()
+            });
+            let (initial_bytes, mut max_bytes) = (account.get_point_bytes(), 0);
+            while replica.store.load_view().get_statistics().is_indexing {
+                max_bytes = max_bytes.max(account.get_point_bytes());
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_secs(600)).await;
+            max_bytes as f64 / initial_bytes as f64
+        };
+        index_vectors(1).await;
+        let growth_factor = index_vectors(2).await;
+        assert!((1.03..1.25).contains(&growth_factor), "{growth_factor}");
+        replica.check_content().await;
     });
 }
