@@ -113,3 +113,16 @@ groups:
         annotations:
           runbook: docs/runbooks.md#a-disk-is-filling
           summary: Peer {{ $labels.peer_id }} will have less than 5 GiB free within 4 hours.
+      - alert: LiveshardRecallLow
+        expr: max by (collection) (liveshard_cluster_collection_estimated_recall) < 0.9
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          runbook: docs/runbooks.md#recall-is-low
+          summary: The estimated recall of {{ $labels.collection }} is {{ $value | humanizePercentage }}.
+      - alert: LiveshardCertificateExpiring
+        expr: (liveshard_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          runbook: docs/runbooks.md#a-certificate-is-expiring
+          summary: The certificate of {{ $labels.instance }} expires within 14 days.

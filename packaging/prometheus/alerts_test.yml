@@ -90,3 +90,31 @@ tests:
             exp_annotations:
               runbook: docs/runbooks.md#shards-are-unavailable
               summary: 6 shards have no working majority. Run `liveshard shards`.
+  - name: low recall and an expiring certificate
+    interval: 1m
+    input_series:
+      - series: 'liveshard_cluster_collection_estimated_recall{instance="node1",collection="low"}'
+        values: 0.8+0x70
+      - series: 'liveshard_cluster_collection_estimated_recall{instance="node1",collection="high"}'
+        values: 0.96+0x70
+      - series: 'liveshard_tls_certificate_expiry_timestamp_seconds{instance="expiring"}'
+        values: 86400+0x70
+      - series: 'liveshard_tls_certificate_expiry_timestamp_seconds{instance="valid"}'
+        values: 8640000+0x70
+      - series: 'liveshard_tls_certificate_expiry_timestamp_seconds{instance="without-tls"}'
+        values: 0+0x70
+    alert_rule_test:
+      - alertname: LiveshardRecallLow
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: { severity: warning, collection: low }
+            exp_annotations:
+              runbook: docs/runbooks.md#recall-is-low
+              summary: The estimated recall of low is 80%.
+      - alertname: LiveshardCertificateExpiring
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: expiring }
+            exp_annotations:
+              runbook: docs/runbooks.md#a-certificate-is-expiring
+              summary: The certificate of expiring expires within 14 days.

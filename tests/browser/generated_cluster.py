@@ -17,7 +17,8 @@ def generate_overview(collection_name: str) -> dict:
         peer_ids = [(shard_id * 7 + offset) % NODE_COUNT + 1 for offset in range(3)]
         lost_ids = [peer_id for peer_id in peer_ids if not is_reachable(peer_id)]
         health = "degraded" if lost_ids else "healthy"
-        shards.append(key | {"health": health, "peer_ids": peer_ids, "size_bytes": SHARD_BYTES})
+        state = {"health": health, "peer_ids": peer_ids, "waiting_copy_count": 0}
+        shards.append(key | state | {"size_bytes": SHARD_BYTES})
         for lost_id in lost_ids:
             transfer = {
                 "transfer_id": len(transfers) + 1,
@@ -25,6 +26,7 @@ def generate_overview(collection_name: str) -> dict:
                 "added_peer_id": lost_id - 3,
                 "cause": "rebuild",
                 "stage": "running",
+                "is_cancellable": True,
                 "staged_bytes": SHARD_BYTES * ((len(transfers) + 2) % 8) // 8,
                 "total_bytes": SHARD_BYTES,
             }
@@ -53,8 +55,6 @@ def generate_overview(collection_name: str) -> dict:
         "shards": shards,
         "transfers": transfers,
         "placement_problems": [],
-        "cluster_conflicts": [],
-        "critical_racks": [],
-        "disk_waits": [],
-        "majority_loss": None,
+        "outdated_peer_ids": [],
+        "warnings": [],
     }

@@ -1,7 +1,6 @@
 """The web console in Chromium. The tests leave screenshots under pytest's `--basetemp`."""
 
 import functools
-import itertools
 import os
 import re
 import signal
@@ -13,7 +12,7 @@ from pathlib import Path
 import pytest
 from dev_cluster import DevCluster
 from generated_cluster import NODE_COUNT, RACK_COUNT, SHARD_COUNT, generate_overview
-from playwright.sync_api import Page, Route, expect
+from playwright.sync_api import Page, expect
 
 MARKUP = "<img src=x>&amp;\"'"
 COLLECTION_PARAMETERS = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 6}
@@ -88,10 +87,12 @@ def test_large_cluster(cluster: DevCluster, page: Page, tmp_path: Path) -> None:
     expect(page.locator("#shards .tile")).to_have_count(SHARD_COUNT)
     expect(page.locator("#summary")).to_contain_text("Map version4711")
     expect(page.locator("#transfers tr").nth(1)).to_contain_text("running25% of 3 GiB")
-    for width, color_scheme in [(400, "dark"), (1440, "light")]:
+    for width, color_scheme in [(390, "dark"), (1440, "light")]:
         page.set_viewport_size({"width": width, "height": 900})
         page.emulate_media(color_scheme=color_scheme)
         assert page.evaluate("document.documentElement.scrollWidth") == width
+        for table in page.locator("#transfers, #events").all():
+            assert table.evaluate("(table) => table.scrollWidth <= table.clientWidth")
         page.screenshot(path=tmp_path / f"120-nodes-{width}.png", full_page=True)
 
     page.locator("#peer-4").click()
@@ -100,29 +101,12 @@ def test_large_cluster(cluster: DevCluster, page: Page, tmp_path: Path) -> None:
     expect(page.locator("#transfers progress")).to_have_count(replica_count)
 
 
-def test_quantiles_cover_one_interval_of_both_protocols(cluster: DevCluster, page: Page) -> None:
-    scrape_indexes = itertools.count()
-
-    def serve_metrics(route: Route) -> None:
-        scrape_index = next(scrape_indexes)
-        lines = [
-            f'liveshard_request_duration_seconds_bucket{{operation="search",protocol="{protocol}",'
-            f'le="{bound}"}} {1000 + scrape_index * increment}'
-            for protocol, increments in [("grpc", [0, 50, 50]), ("rest", [50, 50, 50])]
-            for bound, increment in zip(["0.01", "0.06", "+Inf"], increments, strict=True)
-        ]
-        route.fulfill(body="\n".join(lines))
-
-    page.route("**/metrics", serve_metrics)
-    page.goto(f"{cluster.get_url(0)}/console")
-    expect(page.locator("span.p50").first).to_have_text("p50 10 ms")
-    expect(page.locator("span.p99").first).to_have_text("p99 59 ms")
-
-
 def test_names_stay_text(cluster: DevCluster, page: Page) -> None:
     overview = generate_overview(MARKUP)
     overview["nodes"][0] |= {"rack": MARKUP, "peer_address": MARKUP}
     overview["placement_problems"] = [{"collection_name": MARKUP, "shard_id": 0, "reason": MARKUP}]
+    remedy = {"command": MARKUP, "risk": MARKUP}
+    overview["warnings"] = [{"label": "", "message": MARKUP, "advice": MARKUP, "remedy": remedy}]
     event = {"time": "2027-01-01T00:00:00Z", "map_version": 1, "level": "info", "message": MARKUP}
     page.route("**/cluster/overview", lambda route: route.fulfill(json={"result": overview}))
     page.route("**/cluster/events", lambda route: route.fulfill(json={"result": [event]}))

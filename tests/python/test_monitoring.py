@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import httpx
 import jsonschema
+import numpy
 import openapi_spec_validator
 import pytest
 import yaml
@@ -17,7 +18,8 @@ VECTOR_PARAMETERS = {"size": 2, "distance": "Dot"}
 @pytest.fixture(name="cluster", scope="module")
 def run_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
     store_flag = f"--backup-store={tmp_path_factory.mktemp('backups')}"
-    cluster = DevCluster(tmp_path_factory.mktemp("cluster"), "--log-format=json", store_flag)
+    arguments = ["--log-format=json", store_flag, "--slow-request-threshold=0s"]
+    cluster = DevCluster(tmp_path_factory.mktemp("cluster"), *arguments)
     cluster.start_nodes()
     yield cluster
     cluster.stop_nodes()
@@ -30,7 +32,19 @@ def connect_http_client(cluster: DevCluster) -> Iterator[httpx.Client]:
 
 
 def test_documented_metrics_are_the_served_ones(http: httpx.Client) -> None:
-    text = http.get("/metrics").text + http.get("/metrics/cluster").text
+    http.put("/collections/trained", json={"vectors": {"size": 8, "distance": "Dot"}})
+    vectors = numpy.random.default_rng(1).random((3000, 8)).tolist()
+    batch = {"ids": list(range(len(vectors))), "vectors": vectors}
+    http.put("/collections/trained/points", json={"batch": batch}).raise_for_status()
+    recall_series = 'liveshard_cluster_collection_estimated_recall{collection="trained"}'
+    text = ""
+
+    def has_recall() -> bool:
+        nonlocal text
+        text = http.get("/metrics").text + http.get("/metrics/cluster").text
+        return recall_series in text and 'collection_points{collection="trained"} 3000' in text
+
+    wait_until(has_recall)
     served_names = set(re.findall(r"# TYPE (liveshard_\w+)", text))
     documented_names, alert_names = (
         {
@@ -113,7 +127,10 @@ def test_responses_match_the_openapi_document(http: httpx.Client) -> None:
     backup = check_request("POST /collections/{name}/backups", name="source")["result"]["name"]
     check_request("POST /backups/{backup}/verify", backup=backup)
     check_request("POST /backups/{backup}/restore", {"collection_name": "copy"}, backup=backup)
-    for path in ["/backups", "/restores", "/cluster/events", "/cluster/overview"]:
+    http.post("/collections/source/points/count", json={}).raise_for_status()
+    wait_until(lambda: fetch_result(http, "/cluster/history")["operations"]["read"])
+    paths = ["/cluster/events", "/cluster/history", "/cluster/overview", "/profiler/slow_requests"]
+    for path in ["/backups", "/restores", *paths]:
         assert check_request(f"GET {path}")["result"]
     check_request("DELETE /backups/{backup}", backup=backup)
     lock = {"token": "00000000-0000-4000-8000-000000000001", "source": "qdrant"}

@@ -8,6 +8,7 @@ import {
   getElement,
   updateChildren,
 } from "./dom.js";
+import { estimateRemainder } from "./transfers.js";
 
 /**
  * @typedef {object} Overview
@@ -18,14 +19,17 @@ import {
  * @property {Shard[]} shards
  * @property {Transfer[]} transfers
  * @property {{collection_name: string, shard_id: number, reason: string}[]} placement_problems
- * @property {string[]} cluster_conflicts
- * @property {string[]} critical_racks
- * @property {(Wait & {waiting_peer_ids: number[]})[]} disk_waits
- * @property {(Wait & {unreachable_peer_ids: number[]}) | null} majority_loss
- * @property {(Wait & {unreachable_peer_ids: number[]}) | null} [quorum_loss]
+ * @property {number[]} outdated_peer_ids
+ * @property {Warning[]} warnings
  */
 
-/** @typedef {{advice: string, remedy: {command: string, risk: string} | null}} Wait */
+/**
+ * @typedef {object} Warning
+ * @property {string} label
+ * @property {string} message
+ * @property {string | null} [advice]
+ * @property {{command: string, risk: string} | null} [remedy]
+ */
 
 /**
  * @typedef {object} Peer
@@ -39,6 +43,7 @@ import {
  * @property {boolean} is_draining
  * @property {boolean} is_fill_pending
  * @property {number | null} max_downtime_seconds
+ * @property {number | null} rebuild_delay_seconds
  * @property {number} replica_count
  * @property {number | null} free_bytes
  */
@@ -50,6 +55,7 @@ import {
  * @property {"healthy" | "degraded" | "unavailable"} health
  * @property {number[]} peer_ids
  * @property {number} size_bytes
+ * @property {number} waiting_copy_count
  */
 
 /**
@@ -61,6 +67,7 @@ import {
  * @property {number | null} added_peer_id
  * @property {string} cause
  * @property {string} stage
+ * @property {boolean} is_cancellable
  * @property {number} staged_bytes
  * @property {number} total_bytes
  */
@@ -87,10 +94,8 @@ export function renderOverview(overview, selectedPeerId) {
   renderRacks(overview.nodes, selectedPeerId);
   renderShards(shards, new Set(overview.transfers.map(formatShard)));
   renderTransfers(transfers);
-  const problems = listProblems(overview).map((text) =>
-    createElement("li", { class: "warning" }, [text]),
-  );
-  updateChildren("problems", problems);
+  updateChildren("problems", listWarnings(overview).map(createWarning));
+  getElement("progress").textContent = describeProgress(overview);
   const throttle = overview.throttle_bytes_per_second;
   getElement("throttle").textContent = throttle
     ? `limited to ${formatBytes(throttle)}/s per node`
@@ -100,34 +105,65 @@ export function renderOverview(overview, selectedPeerId) {
 
 /**
  * @param {Overview} overview
- * @returns {string[]}
+ * @returns {Warning[]}
  */
-function listProblems(overview) {
+function listWarnings({ warnings, outdated_peer_ids, placement_problems }) {
+  const upgrade = {
+    label: "Version",
+    message: `peers to upgrade: ${outdated_peer_ids.join(", ")}`,
+  };
   return [
-    ...overview.cluster_conflicts,
-    ...(overview.majority_loss ? [overview.majority_loss] : []).map(
-      (loss) =>
-        `Writes are refused without peers ${loss.unreachable_peer_ids.join(", ")}. ${formatAdvice(loss)}`,
-    ),
-    ...(overview.quorum_loss ? [overview.quorum_loss] : []).map(
-      (loss) =>
-        `A quorum is lost without peers ${loss.unreachable_peer_ids.join(", ")}. ${formatAdvice(loss)}`,
-    ),
-    ...overview.disk_waits.map(
-      (wait) =>
-        `The disks of peers ${wait.waiting_peer_ids.join(", ")} are unconfirmed. ${formatAdvice(wait)}`,
-    ),
-    ...overview.critical_racks.map((rack) => `A failure of rack ${rack} stops all writes.`),
-    ...overview.placement_problems.map((problem) => `${formatShard(problem)}: ${problem.reason}`),
+    ...warnings,
+    ...(outdated_peer_ids.length > 0 ? [upgrade] : []),
+    ...placement_problems.map((problem) => ({
+      label: formatShard(problem),
+      message: problem.reason,
+    })),
   ];
 }
 
 /**
- * @param {Wait} wait
+ * @param {Warning} warning
+ * @returns {Element}
+ */
+function createWarning({ label, message, advice, remedy }) {
+  const lines = [[createSpan("warning", `${label}: ${message}`)], ...(advice ? [[advice]] : [])];
+  if (remedy) {
+    lines.push(
+      [createElement("code", {}, [remedy.command]), createElement("button", {}, ["Copy"])],
+      [`Risk: ${remedy.risk}`],
+    );
+  }
+  return createElement(
+    "li",
+    {},
+    lines.map((content) => createElement("div", {}, content)),
+  );
+}
+
+/**
+ * @param {Overview} overview
  * @returns {string}
  */
-function formatAdvice({ advice, remedy }) {
-  return remedy ? `${advice} Command: ${remedy.command} Risk: ${remedy.risk}` : advice;
+function describeProgress(overview) {
+  const waitingPeers = overview.nodes.filter(
+    (peer) => peer.rebuild_delay_seconds && peer.replica_count > 0,
+  );
+  const sentences = groupByName(waitingPeers, (peer) =>
+    formatTimeSpan(peer.rebuild_delay_seconds ?? 0),
+  ).map(
+    ([delay, peers]) =>
+      `The rebuild delay of peers [${peers.map((peer) => peer.peer_id).join(", ")}] ends in ${delay}.`,
+  );
+  const { waitingCount, remainingBytes, bytesPerSecond } = estimateRemainder(overview);
+  if (waitingCount > 0) sentences.push(`${formatCount(waitingCount, "transfer")} waiting.`);
+  if (remainingBytes > 0) {
+    const estimate = bytesPerSecond
+      ? `about ${formatTimeSpan(remainingBytes / bytesPerSecond)} at ${formatBytes(bytesPerSecond)}/s`
+      : "no progress seen yet";
+    sentences.push(`${formatBytes(remainingBytes)} left to copy: ${estimate}.`);
+  }
+  return sentences.join(" ");
 }
 
 /**
@@ -327,6 +363,15 @@ function formatShard(shard) {
  */
 function formatCount(count, noun) {
   return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * @param {number} seconds
+ * @returns {string}
+ */
+function formatTimeSpan(seconds) {
+  if (seconds < 120) return `${Math.ceil(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
 /**

@@ -2,7 +2,7 @@
 
 /** @typedef {Node | string} Content */
 
-const SVG_TAGS = ["svg", "path"];
+const SVG_TAGS = ["svg", "path", "title"];
 
 /**
  * @param {string} tag

@@ -1,169 +1,172 @@
-/** @file Request rates and latency quantiles from the differences of successive scrapes. */
+/** @file Charts of `/cluster/history`, with marks for the warnings among the events. */
 
 import { createElement, createGroup, createSpan, updateChildren } from "./dom.js";
 
 /**
- * The cumulative counters of one operation, summed over the protocols.
- * @typedef {object} Counters
- * @property {number} timeMs
- * @property {Map<number, number>} buckets Request counts by ascending upper bound, in seconds.
- * @property {number} failureCount
+ * One interval. A failed request counts as infinitely slow, which makes a quantile null.
+ * @typedef {object} Point
+ * @property {number} time The end of the interval, in seconds since the Unix epoch.
+ * @property {number} request_count
+ * @property {number} failure_count
+ * @property {number | null} p50_seconds
+ * @property {number | null} p99_seconds
  */
 
-/**
- * One interval between scrapes. Its quantiles are in seconds, or null without requests. A failed
- * request counts as infinitely slow.
- * @typedef {object} Sample
- * @property {number} startTimeMs
- * @property {number} timeMs
- * @property {number} requestsPerSecond
- * @property {number} failuresPerSecond
- * @property {number | null} p50
- * @property {number | null} p99
- */
+/** @typedef {{interval_seconds: number, operations: Record<string, Point[]>}} History */
+/** @typedef {{start: number, end: number, interval: number}} TimeAxis In seconds. */
+/** @typedef {import("./cluster.js").ClusterEvent} ClusterEvent */
 
-/** Older data is marked as stale, and a longer interval between scrapes is a gap. */
-export const STALE_TIMEOUT_MS = 5000;
-const WINDOW_MS = 120_000;
+const MIN_WINDOW_SECONDS = 300;
 const QUANTILES = /** @type {const} */ (["p50", "p99"]);
-
-/** @type {{title: string, operation: string, counters?: Counters, samples: Sample[]}[]} */
-const charts = [
-  { title: "Searches", operation: "search", samples: [] },
-  { title: "Other reads", operation: "read", samples: [] },
-  { title: "Writes", operation: "write", samples: [] },
-];
+const TITLES = { search: "Searches", read: "Other reads", write: "Writes" };
 
 /**
- * @param {string} metricsText The response of `/metrics`.
- * @param {number} timeMs When the response arrived, on a monotonic clock.
+ * @param {History} history
+ * @param {ClusterEvent[]} events
  * @returns {void}
  */
-export function updateLatency(metricsText, timeMs) {
-  for (const chart of charts) {
-    const counters = parseCounters(metricsText, chart.operation, timeMs);
-    const sample = chart.counters && computeSample(chart.counters, counters);
-    if (sample) chart.samples.push(sample);
-    chart.samples = chart.samples.filter((entry) => entry.timeMs >= timeMs - WINDOW_MS);
-    chart.counters = counters;
-  }
+export function renderHistory({ interval_seconds: interval, operations }, events) {
+  const end = operations.search.at(-1)?.time ?? Date.now() / 1000;
+  const start = Math.min(end - MIN_WINDOW_SECONDS, (operations.search[0]?.time ?? end) - interval);
+  const axis = { start, end, interval };
+  const faults = events.filter((event) => event.level === "warning" && getTime(event) >= start);
+  updateChildren("impact", [describeImpact(Object.values(operations).flat(), interval)]);
   updateChildren(
     "latency",
-    charts.map((chart) => createChart(chart.title, chart.samples, timeMs)),
+    Object.entries(TITLES).map(([name, title]) =>
+      createChart(title, operations[name], axis, faults),
+    ),
   );
 }
 
 /**
- * @param {string} metricsText
- * @param {string} operation
- * @param {number} timeMs
- * @returns {Counters}
+ * @param {Point[]} points
+ * @param {number} interval
+ * @returns {Element}
  */
-function parseCounters(metricsText, operation, timeMs) {
-  /** @type {Counters} */
-  const counters = { timeMs, buckets: new Map(), failureCount: 0 };
-  for (const [, labels, value] of metricsText.matchAll(/^liveshard_request\w+\{(.*)\} (\S+)$/gm)) {
-    if (!labels.includes(`operation="${operation}"`)) continue;
-    const boundText = labels.match(/\ble="(.*?)"/)?.[1];
-    if (boundText) {
-      const bound = boundText === "+Inf" ? Infinity : Number(boundText);
-      counters.buckets.set(bound, (counters.buckets.get(bound) ?? 0) + Number(value));
-    } else if (/outcome="(cancelled|refused|server_error)"/.test(labels)) {
-      counters.failureCount += Number(value);
-    }
-  }
-  return counters;
-}
-
-/**
- * @param {Counters} previous
- * @param {Counters} current
- * @returns {Sample | null} Null after a gap, or if a restart of the node has reset the counters.
- */
-function computeSample(previous, current) {
-  const buckets = [...current.buckets].map(([bound, count]) => ({
-    bound,
-    count: count - (previous.buckets.get(bound) ?? 0),
-  }));
-  if (buckets.some((bucket) => bucket.count < 0)) return null;
-  const requestCount = buckets.at(-1)?.count ?? 0;
-  const elapsedSeconds = (current.timeMs - previous.timeMs) / 1000;
-  if (elapsedSeconds * 1000 > STALE_TIMEOUT_MS) return null;
-  const failureCount = current.failureCount - previous.failureCount;
-  const [p50, p99] = [0.5, 0.99].map((fraction) => {
-    // The histogram has the failures too. Taking them for its fastest requests never understates.
-    const rank = fraction * requestCount + failureCount;
-    return rank > requestCount ? Infinity : interpolateRank(buckets, rank);
-  });
-  return {
-    startTimeMs: previous.timeMs,
-    timeMs: current.timeMs,
-    requestsPerSecond: requestCount / elapsedSeconds,
-    failuresPerSecond: failureCount / elapsedSeconds,
-    p50,
-    p99,
-  };
-}
-
-/**
- * Interpolates linearly within a bucket, like Prometheus's `histogram_quantile`.
- * @param {{bound: number, count: number}[]} buckets
- * @param {number} rank
- * @returns {number | null}
- */
-function interpolateRank(buckets, rank) {
-  if (rank === 0) return null;
-  const index = buckets.findIndex((bucket) => bucket.count >= rank);
-  const [lower, upper] = [buckets[index - 1] ?? { bound: 0, count: 0 }, buckets[index]];
-  if (upper.bound === Infinity) return lower.bound;
-  const fraction = (rank - lower.count) / (upper.count - lower.count);
-  return lower.bound + fraction * (upper.bound - lower.bound);
+function describeImpact(points, interval) {
+  if (points.length === 0) return createSpan("muted", "The first interval has not ended.");
+  const getStart = (/** @type {Point[]} */ subset) =>
+    formatTime(Math.min(...subset.map((point) => point.time)) - interval);
+  const requestCount = points.reduce((sum, point) => sum + point.request_count, 0);
+  const total = `${requestCount.toLocaleString()} requests since ${getStart(points)}`;
+  const failed = points.filter((point) => point.failure_count > 0);
+  if (failed.length === 0) return createSpan("", `None of ${total} failed.`);
+  const failureCount = failed.reduce((sum, point) => sum + point.failure_count, 0);
+  const end = formatTime(Math.max(...failed.map((point) => point.time)));
+  return createSpan(
+    "warning",
+    `${failureCount.toLocaleString()} of ${total} failed, between ${getStart(failed)} and ${end}.`,
+  );
 }
 
 /**
  * @param {string} title
- * @param {Sample[]} samples
- * @param {number} timeMs The time at the right edge.
+ * @param {Point[]} points
+ * @param {TimeAxis} axis
+ * @param {ClusterEvent[]} faults
  * @returns {Element}
  */
-function createChart(title, samples, timeMs) {
-  const latest = samples.find((sample) => sample.timeMs === timeMs);
-  const durations = samples.flatMap((sample) => QUANTILES.map((name) => sample[name] ?? 0));
-  const maxSeconds = Math.max(0, ...durations.filter(Number.isFinite));
-  const positions = samples.map((sample) => 100 * (1 - (timeMs - sample.timeMs) / WINDOW_MS));
-  const paths = QUANTILES.map((quantile) => {
-    const commands = samples.map((sample, index) => {
-      const seconds = sample[quantile];
-      if (seconds === null || seconds === Infinity) return "";
-      const [x, previous] = [positions[index], samples[index - 1]];
-      const y = 100 - (90 * seconds) / maxSeconds;
+function createChart(title, points, axis, faults) {
+  const peakSeconds = Math.max(0, ...points.map((point) => getQuantile(point, "p99")));
+  const durations = points.flatMap((point) => QUANTILES.map((name) => getQuantile(point, name)));
+  const maxSeconds = roundUp(Math.max(0.001, ...durations.filter(Number.isFinite)));
+  const getX = (/** @type {number} */ time) =>
+    Math.min(100, (100 * (time - axis.start)) / (axis.end - axis.start)).toFixed(2);
+  const lines = QUANTILES.map((name) => {
+    const commands = points.map((point, index) => {
+      const [seconds, previous] = [point[`${name}_seconds`], points[index - 1]];
+      if (seconds === null) return "";
+      const position = `${getX(point.time)} ${(100 - (100 * seconds) / maxSeconds).toFixed(2)}`;
       const isConnected =
-        previous?.timeMs === sample.startTimeMs && Number.isFinite(previous[quantile]);
-      return isConnected ? `L${x} ${y}` : `M${x} ${y}h0.01`;
+        previous?.time === point.time - axis.interval && previous[`${name}_seconds`] !== null;
+      return isConnected ? `L${position}` : `M${position}h0.01`;
     });
-    return createElement("path", { class: quantile, d: commands.join("") });
+    return createElement("path", { class: name, d: commands.join("") });
   });
-  const bars = samples.map(({ failuresPerSecond, requestsPerSecond }, index) => {
-    const height = 100 * Math.min(1, failuresPerSecond / requestsPerSecond);
-    return failuresPerSecond > 0 ? `M${positions[index]} 100v${-height}` : "";
+  const bars = points.map(({ time, failure_count, request_count }) => {
+    // A few failures among many requests must stay visible.
+    const height = Math.max(4, 100 * Math.min(1, failure_count / request_count));
+    return failure_count > 0 ? `M${getX(time)} 100v${-height}` : "";
   });
-  paths.unshift(createElement("path", { class: "failures", d: bars.join("") }));
-  const failureRate = latest?.failuresPerSecond;
-  return createGroup(title, `${latest?.requestsPerSecond.toFixed(1) ?? "–"} requests/s`, [
-    createElement("div", { class: "caption" }, [
-      ...QUANTILES.map((name) => createSpan(name, `${name} ${formatDuration(latest?.[name])}`)),
-      createSpan(failureRate ? "warning" : "muted", `${failureRate?.toFixed(1) ?? "–"} failures/s`),
+  const marks = faults.map((event) =>
+    createElement("path", { class: "fault", d: `M${getX(getTime(event))} 0v100` }, [
+      createElement("title", {}, [`${formatTime(getTime(event))} ${event.message}`]),
     ]),
-    createElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, paths),
+  );
+  const latest = points.at(-1);
+  const formatRate = (/** @type {number | undefined} */ count) =>
+    count === undefined ? "–" : (count / axis.interval).toFixed(1);
+  return createGroup(title, `${formatRate(latest?.request_count)} requests/s`, [
     createElement("div", { class: "caption" }, [
-      createSpan("muted", `last ${WINDOW_MS / 60_000} minutes`),
-      createSpan("muted", `peak p99 ${formatDuration(Math.max(0, ...durations))}`),
+      ...QUANTILES.map((name) =>
+        createSpan(name, `${name} ${formatDuration(latest && getQuantile(latest, name))}`),
+      ),
+      createSpan("muted", `peak p99 ${formatDuration(peakSeconds)}`),
+      createSpan(
+        latest?.failure_count ? "warning" : "muted",
+        `${formatRate(latest?.failure_count)} failures/s`,
+      ),
+    ]),
+    createElement("div", { class: "chart" }, [
+      createAxis("y-axis", [formatDuration(maxSeconds), formatDuration(maxSeconds / 2), "0"]),
+      createElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, [
+        createElement("path", { class: "grid", d: "M0 0h100M0 50h100M0 100h100" }),
+        ...marks,
+        createElement("path", { class: "failures", d: bars.join("") }),
+        ...lines,
+      ]),
+      createAxis("x-axis", [axis.start, (axis.start + axis.end) / 2, axis.end].map(formatTime)),
     ]),
   ]);
 }
 
 /**
- * @param {number | null | undefined} seconds
+ * @param {string} className
+ * @param {string[]} labels
+ * @returns {Element}
+ */
+function createAxis(className, labels) {
+  const spans = labels.map((label) => createSpan("muted", label));
+  return createElement("div", { class: className }, spans);
+}
+
+/**
+ * @param {Point} point
+ * @param {"p50" | "p99"} name
+ * @returns {number} Seconds, or 0 without requests.
+ */
+function getQuantile(point, name) {
+  return point[`${name}_seconds`] ?? (point.failure_count > 0 ? Infinity : 0);
+}
+
+/**
+ * @param {number} value
+ * @returns {number} The next number with one significant digit.
+ */
+function roundUp(value) {
+  const unit = 10 ** Math.floor(Math.log10(value));
+  return Math.ceil(value / unit) * unit;
+}
+
+/**
+ * @param {ClusterEvent} event
+ * @returns {number} Seconds since the Unix epoch.
+ */
+function getTime(event) {
+  return Date.parse(event.time) / 1000;
+}
+
+/**
+ * @param {number} time Seconds since the Unix epoch.
+ * @returns {string}
+ */
+function formatTime(time) {
+  return new Date(1000 * time).toLocaleTimeString();
+}
+
+/**
+ * @param {number | undefined} seconds
  * @returns {string}
  */
 function formatDuration(seconds) {

@@ -2,9 +2,12 @@
 
 import { renderEvents, renderOverview } from "./cluster.js";
 import { getElement } from "./dom.js";
-import { STALE_TIMEOUT_MS, updateLatency } from "./latency.js";
+import { renderHistory } from "./latency.js";
+import { recordProgress } from "./transfers.js";
 
 const POLL_INTERVAL_MS = 2000;
+/** Older data is marked as stale. */
+const STALE_TIMEOUT_MS = 5000;
 const REQUEST_TIMEOUT_MS = 15_000;
 const API_KEY_HEADER = "api-key";
 
@@ -34,14 +37,15 @@ async function fetchResponse(path) {
 
 /** @returns {Promise<void>} */
 async function refreshDashboard() {
-  updateLatency(await (await fetchResponse("metrics")).text(), performance.now());
-  const [overviewResult, events] = await Promise.all(
-    ["cluster/overview", "cluster/events"].map(async (path) => {
+  const [overviewResult, events, history] = await Promise.all(
+    ["cluster/overview", "cluster/events", "cluster/history"].map(async (path) => {
       const response = await fetchResponse(path);
       return (await response.json()).result;
     }),
   );
   overview = overviewResult;
+  recordProgress(overviewResult, performance.now());
+  renderHistory(history, events);
   renderOverview(overviewResult, selectedPeerId);
   renderEvents(events);
   getElement("update-time").textContent =
@@ -114,6 +118,14 @@ getElement("racks").addEventListener("click", (event) => {
   const peerId = Number(button.value);
   selectedPeerId = peerId === selectedPeerId ? null : peerId;
   renderOverview(overview, selectedPeerId);
+});
+
+getElement("problems").addEventListener("click", (event) => {
+  const button = /** @type {Element} */ (event.target).closest("button");
+  if (!button?.previousElementSibling) return;
+  // `navigator.clipboard` is missing on a page without TLS.
+  getSelection()?.selectAllChildren(button.previousElementSibling);
+  document.execCommand("copy");
 });
 
 pollNode();

@@ -21,9 +21,26 @@ paths:
   /cluster/events:
     get:
       operationId: listEvents
-      summary: List the last 500 changes that the answering process has observed, newest first.
+      summary: List the last 500 changes that the answering process has observed and the recent bulk deletions, newest first.
       responses:
         "200": { $ref: "#/components/responses/EventList" }
+        default: { $ref: "#/components/responses/Error" }
+  /cluster/history:
+    get:
+      operationId: getHistory
+      summary: Get the request counts and latencies of all nodes in the last hour.
+      responses:
+        "200": { $ref: "#/components/responses/History" }
+        default: { $ref: "#/components/responses/Error" }
+  /profiler/slow_requests:
+    get:
+      operationId: listSlowRequests
+      summary: List the slowest requests that the answering process has served in the last day, one for each shape.
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, default: 10 } }
+        - { name: request, in: query, description: A substring of request_name, schema: { type: string } }
+      responses:
+        "200": { $ref: "#/components/responses/SlowRequestList" }
         default: { $ref: "#/components/responses/Error" }
   /cluster/init:
     post:
@@ -294,6 +311,31 @@ components:
           schema:
             $ref: "#/components/schemas/Envelope"
             properties: { result: { $ref: "#/components/schemas/Overview" } }
+    History:
+      description: One point for each interval in which a node ran
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties:
+              result:
+                type: object
+                properties:
+                  interval_seconds: { type: integer }
+                  operations:
+                    type: object
+                    propertyNames: { enum: [search, read, write] }
+                    additionalProperties: { type: array, items: { $ref: "#/components/schemas/HistoryPoint" } }
+    SlowRequestList:
+      description: The requests, slowest first
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties:
+              result:
+                type: object
+                properties: { requests: { type: array, items: { $ref: "#/components/schemas/SlowRequest" } } }
     EventList:
       description: The events
       content:
@@ -396,6 +438,17 @@ components:
             unreachable_peer_ids: { type: array, items: { type: integer } }
             advice: { type: string }
             remedy: { $ref: "#/components/schemas/Remedy" }
+        outdated_peer_ids: { type: array, items: { type: integer } }
+        warnings:
+          type: array
+          description: The problems that `liveshard status` prints
+          items:
+            type: object
+            properties:
+              label: { type: string }
+              message: { type: string }
+              advice: { type: [string, "null"] }
+              remedy: { $ref: "#/components/schemas/Remedy" }
         critical_racks:
           type: array
           description: The racks whose failure would leave the other nodes without the node majority
@@ -433,6 +486,7 @@ components:
         is_draining: { type: boolean }
         is_fill_pending: { type: boolean }
         max_downtime_seconds: { type: [integer, "null"] }
+        rebuild_delay_seconds: { type: [integer, "null"], description: The time until the replicas of a node that is down are rebuilt }
         replica_count: { type: integer }
         free_bytes: { type: [integer, "null"] }
         supported_cluster_version: { type: [integer, "null"] }
@@ -489,6 +543,27 @@ components:
       properties:
         transfers: { type: array, items: { $ref: "#/components/schemas/PlannedTransfer" } }
         placement_problems: { type: array, items: { $ref: "#/components/schemas/PlacementProblem" } }
+    HistoryPoint:
+      type: object
+      description: A failed request counts as infinitely slow. A quantile is null if it is infinite, or without requests
+      properties:
+        time: { type: integer, description: "The end of the interval, in seconds since the Unix epoch" }
+        request_count: { type: integer }
+        failure_count: { type: integer }
+        p50_seconds: { type: [number, "null"] }
+        p99_seconds: { type: [number, "null"] }
+    SlowRequest:
+      type: object
+      properties:
+        collection_name: { type: string }
+        duration: { type: number, description: In seconds }
+        datetime: { type: string, format: date-time }
+        request_name: { type: string }
+        approx_count: { type: integer, description: The slow requests with this shape }
+        request_body: { type: object, properties: { shape: { type: string } } }
+        outcome: { enum: [ok, client_error, refused, server_error, cancelled] }
+        run_seconds: { type: number }
+        stage_seconds: { type: object, additionalProperties: { type: number } }
     Event:
       type: object
       required: [time, map_version, level, message, peer_id, collection_name, shard_id, transfer_id]

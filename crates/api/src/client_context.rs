@@ -8,6 +8,7 @@ use std::{
 use liveshard_model::{Error, Result};
 
 use crate::{
+    monitoring::RequestTrace,
     server::{Access, Grant, Operation},
     strict_mode::UsageTable,
 };
@@ -23,6 +24,7 @@ pub(crate) struct ClientContext {
     /// The `timeout` parameter.
     pub timeout: OnceLock<Duration>,
     pub usage: Arc<UsageTable>,
+    pub trace: Arc<RequestTrace>,
 }
 
 impl ClientContext {

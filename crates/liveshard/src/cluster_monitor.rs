@@ -4,8 +4,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use liveshard_api::{Event, EventLevel, NodeStatus, Server};
-use liveshard_model::{ClusterVersion, CollectionId, NodeId, TransferId};
+use liveshard_api::{Event, EventLevel, NodeStatus, Server, quote_name};
+use liveshard_model::{ClusterVersion, CollectionId, NodeId, ShardHealth, TransferId};
 use liveshard_node::Node;
 use liveshard_shard_map::{NodeState, ShardMap, Transfer, TransferOutcome, TransferStage};
 
@@ -15,6 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 enum Subject {
     Node(NodeId),
     Collection(CollectionId),
+    CollectionHealth(CollectionId),
     Alias(String),
     Transfer(TransferId),
 }
@@ -44,11 +45,6 @@ impl SubjectState {
     }
 }
 
-/// Unlike `{:?}`, this keeps the combining marks that many scripts need.
-fn quote_name(name: &str) -> String {
-    format!("\"{}\"", name.escape_debug()).replace("\\'", "'")
-}
-
 type ClusterState = BTreeMap<Subject, SubjectState>;
 
 pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>, max_version: ClusterVersion) {
@@ -74,14 +70,25 @@ pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>, max_version: 
         let unreachable_ids: Vec<_> = (map.nodes.keys().copied())
             .filter(|&node_id| !cluster.is_node_reachable(node_id))
             .collect();
-        let inputs = Some((map.version, unreachable_ids.clone()));
+        let hung_ids = Vec::from_iter(map.nodes.keys().copied().filter(|&node_id| {
+            (node.get_transport()).is_some_and(|transport| {
+                transport
+                    .get_peer_status(node_id)
+                    .gauges
+                    .disk_stall
+                    .is_hung()
+            })
+        }));
+        let inputs = Some((map.version, unreachable_ids.clone(), hung_ids.clone()));
         if inputs != previous_inputs {
             server.metrics.set_status(NodeStatus {
                 map_version: map.version,
                 replica_count: map.iter_node_members(cluster.get_node_id()).count(),
                 unreachable_peer_count: unreachable_ids.len(),
             });
-            let state = describe_cluster(&map, &unreachable_ids);
+            (server.metrics).retain_collections(|name| map.collection_names.contains_key(name));
+            let healths = cluster.estimate_collection_healths(map.clone()).await;
+            let state = describe_cluster(&map, &unreachable_ids, &hung_ids, &healths);
             for event in list_changes(previous_state.as_ref().unwrap_or(&state), &state) {
                 tracing::info!(
                     map_version = map.version.0,
@@ -109,6 +116,7 @@ fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event
                 Subject::Node(_) => "left the cluster",
                 Subject::Collection(_) | Subject::Alias(_) => "was deleted",
                 Subject::Transfer(_) => "was retired",
+                Subject::CollectionHealth(_) => continue,
             };
             events.push(old.build_event(EventLevel::Info, state));
         }
@@ -119,6 +127,7 @@ fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event
             (Subject::Node(_), None) => {
                 events.push(new.build_event(EventLevel::Info, "joined the cluster"))
             }
+            (Subject::CollectionHealth(_), None) if new.level == EventLevel::Info => {}
             (_, Some(old)) if old.state == new.state => {}
             _ => events.push(new.build_event(new.level, &new.state)),
         }
@@ -127,10 +136,19 @@ fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event
 }
 
 /// Quotes names with `Debug`, so that none can add a line to the text log.
-fn describe_cluster(map: &ShardMap, unreachable_ids: &[NodeId]) -> ClusterState {
+fn describe_cluster(
+    map: &ShardMap,
+    unreachable_ids: &[NodeId],
+    hung_ids: &[NodeId],
+    healths: &BTreeMap<CollectionId, ShardHealth>,
+) -> ClusterState {
     let mut states = ClusterState::new();
     for node in map.nodes.values() {
-        let state = describe_node(node, !unreachable_ids.contains(&node.id));
+        let state = describe_node(
+            node,
+            !unreachable_ids.contains(&node.id),
+            hung_ids.contains(&node.id),
+        );
         states.insert(Subject::Node(node.id), state);
     }
     let describe_name = |message, collection_name: &str, state: &str| {
@@ -147,6 +165,13 @@ fn describe_cluster(map: &ShardMap, unreachable_ids: &[NodeId]) -> ClusterState 
             name,
             "was created",
         );
+        let (level, health) = match healths.get(&collection_id) {
+            Some(ShardHealth::Unavailable) => (EventLevel::Warning, "has an unavailable shard"),
+            Some(ShardHealth::Degraded) => (EventLevel::Warning, "has a degraded shard"),
+            Some(ShardHealth::Healthy) | None => (EventLevel::Info, "is healthy"),
+        };
+        let health = SubjectState::new(state.template.clone(), level, health);
+        states.insert(Subject::CollectionHealth(collection_id), health);
         states.insert(Subject::Collection(collection_id), state);
     }
     for alias in map.list_aliases() {
@@ -167,7 +192,11 @@ fn describe_cluster(map: &ShardMap, unreachable_ids: &[NodeId]) -> ClusterState 
     states
 }
 
-fn describe_node(node: &liveshard_shard_map::Node, is_reachable: bool) -> SubjectState {
+fn describe_node(
+    node: &liveshard_shard_map::Node,
+    is_reachable: bool,
+    is_disk_hung: bool,
+) -> SubjectState {
     let template = Event {
         message: format!(
             "peer {} in rack {}",
@@ -178,6 +207,7 @@ fn describe_node(node: &liveshard_shard_map::Node, is_reachable: bool) -> Subjec
         ..Event::default()
     };
     let mut subject = match is_reachable {
+        true if is_disk_hung => SubjectState::new(template, EventLevel::Warning, "has a hung disk"),
         true => SubjectState::new(template, EventLevel::Info, "is reachable"),
         false => SubjectState::new(template, EventLevel::Warning, "is unreachable"),
     };

@@ -10,6 +10,7 @@ mod demo;
 mod dev;
 mod directory_store;
 mod export_orphan;
+mod history_exchange;
 mod huge_pages;
 mod logging;
 mod operator;

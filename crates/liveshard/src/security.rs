@@ -1,6 +1,11 @@
 //! The settings of `serve` for credentials, TLS and limits on clients.
 
-use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{
+    num::NonZeroUsize,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result, ensure};
 use liveshard_api::{ApiKeys, ServerOptions, TlsIdentity};
@@ -72,6 +77,12 @@ pub struct SecurityOptions {
     /// Timeout for a request body, or for each part of a snapshot upload
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value_t = ServerOptions::default().body_timeout.into())]
     body_timeout: humantime::Duration,
+    /// Age by which a gRPC client is asked to reconnect, so that new nodes get their share of clients
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value_t = ServerOptions::default().max_connection_age.into())]
+    max_connection_age: humantime::Duration,
+    /// Requests that take at least this long are logged, and listed at /profiler/slow_requests
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value_t = ServerOptions::default().slow_request_threshold.into())]
+    slow_request_threshold: humantime::Duration,
 }
 
 impl SecurityOptions {
@@ -117,6 +128,10 @@ impl SecurityOptions {
             !self.header_timeout.is_zero() && !self.body_timeout.is_zero(),
             "--header-timeout and --body-timeout must be greater than 0s"
         );
+        ensure!(
+            *self.max_connection_age >= Duration::from_secs(1),
+            "--max-connection-age must be at least 1s"
+        );
         let host_names = [http_address, grpc_address]
             .into_iter()
             .filter_map(|address| Some(address.rsplit_once(':')?.0.to_owned()));
@@ -130,6 +145,8 @@ impl SecurityOptions {
             max_inflight_body_bytes: self.max_inflight_body_bytes,
             header_timeout: self.header_timeout.into(),
             body_timeout: self.body_timeout.into(),
+            max_connection_age: self.max_connection_age.into(),
+            slow_request_threshold: self.slow_request_threshold.into(),
         })
     }
 
@@ -183,6 +200,11 @@ impl SecurityOptions {
         identity.map(Some).with_context(|| {
             format!("cannot load --tls-cert {certificate_path:?} with --tls-key {key_path:?}")
         })
+    }
+
+    /// Returns the modification times of the certificate and the key, after following links.
+    pub fn read_tls_file_times(&self) -> [Option<SystemTime>; 2] {
+        [&self.tls_cert, &self.tls_key].map(|path| path.as_ref()?.metadata().ok()?.modified().ok())
     }
 
     /// Returns `runtime` with its network protected by the cluster secret, if there is one.

@@ -7,6 +7,7 @@ use std::{
     num::{NonZeroU64, NonZeroUsize},
     os::unix::process::CommandExt,
     path::PathBuf,
+    sync::Arc,
     time::Duration,
 };
 
@@ -25,6 +26,7 @@ use crate::{
     backup_store::open_backup_store,
     cluster_monitor::monitor_cluster,
     cpu_monitor::monitor_cpu,
+    history_exchange::exchange_history,
     logging::{LogFormat, install_logger},
     security::SecurityOptions,
     signals::Signals,
@@ -34,6 +36,8 @@ use crate::{
 const REMOVED_EXIT_STATUS: i32 = 3;
 /// How long requests in flight may take after the listeners have closed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A load balancer has stopped choosing an unready node by then.
+const UNREADY_RECONNECTION_DELAY: Duration = Duration::from_secs(10);
 pub const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(clap::Args)]
@@ -279,6 +283,9 @@ async fn serve_until_exit(
     let (node, shutdown) = (Node::new(), CancellationToken::new());
     let max_version = ClusterVersion(options.max_cluster_version);
     let _monitor = runtime.spawn_task(monitor_cluster(node.clone(), server.clone(), max_version));
+    let _history = runtime.spawn_task(exchange_history(node.clone(), server.clone()));
+    let _readiness_monitor =
+        runtime.spawn_task(release_clients_when_unready(node.clone(), server.clone()));
     let core_count = runtime.get_thread_count(Pool::Query);
     let _cpu_monitor = runtime.spawn_task(monitor_cpu(node.clone(), core_count));
     let rest = runtime.spawn_task(liveshard_api::serve_rest(
@@ -329,6 +336,26 @@ async fn close_connections_until_ready(listener: &TcpListener, node: &Node) {
     while !node.is_ready() {
         if !matches!(listener.accept().now_or_never(), Some(Ok(_))) {
             tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// A load balancer acts only on new connections. This asks once for each period of unreadiness, so
+/// clients that have no other node do not reconnect in a loop.
+async fn release_clients_when_unready(node: Arc<Node>, server: Arc<Server>) {
+    let wait_for_readiness = async |is_ready| {
+        while node.is_ready() != is_ready {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    loop {
+        wait_for_readiness(true).await;
+        wait_for_readiness(false).await;
+        if (tokio::time::timeout(UNREADY_RECONNECTION_DELAY, wait_for_readiness(true)).await)
+            .is_err()
+        {
+            tracing::info!("asking gRPC clients to reconnect, because this node is not ready");
+            server.request_reconnection();
         }
     }
 }

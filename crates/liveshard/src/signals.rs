@@ -8,6 +8,8 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::security::SecurityOptions;
 
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_secs(5);
+
 pub struct Signals {
     terminate: Signal,
     interrupt: Signal,
@@ -24,17 +26,26 @@ impl Signals {
     }
 
     /// Returns how long the listeners must stay open: `shutdown_delay`, or zero after SIGINT.
+    /// Until then, reloads the certificate after SIGHUP or a change of its files.
     pub async fn wait_for_stop_signal(
         &mut self,
         server: &Server,
         security: &SecurityOptions,
         shutdown_delay: Duration,
     ) -> Duration {
+        let mut file_times = None;
+        let mut polls = tokio::time::interval(CERTIFICATE_POLL_INTERVAL);
         loop {
             tokio::select! {
                 _ = self.terminate.recv() => break shutdown_delay,
                 _ = self.interrupt.recv() => break Duration::ZERO,
                 _ = self.hangup.recv() => reload_certificate(server, security),
+                _ = polls.tick() => {
+                    let new_times = security.read_tls_file_times();
+                    if file_times.replace(new_times).is_some_and(|times| times != new_times) {
+                        reload_certificate(server, security);
+                    }
+                }
             }
         }
     }

@@ -46,6 +46,7 @@ mod tokenizer;
 mod validation;
 mod vector;
 mod vector_validation;
+mod warnings;
 mod yield_budget;
 
 pub use backup_schedule::*;
@@ -83,4 +84,5 @@ pub use text_analysis::TextAnalysis;
 pub use validation::*;
 pub use vector::*;
 pub use vector_validation::*;
+pub use warnings::Warning;
 pub use yield_budget::YieldBudget;

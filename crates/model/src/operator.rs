@@ -171,6 +171,9 @@ pub struct NodeOverview {
     pub is_fill_pending: bool,
     /// Set during maintenance.
     pub max_downtime_seconds: Option<u64>,
+    /// For a node that is down, the time until its replicas are rebuilt, or 0 once they are due.
+    #[serde(default)]
+    pub rebuild_delay_seconds: Option<u64>,
     /// Includes the replicas that transfers are adding or removing.
     pub replica_count: usize,
     pub free_bytes: Option<u64>,

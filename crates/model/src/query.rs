@@ -67,7 +67,8 @@ impl QueryRequest {
     }
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum QueryTarget {
     Nearest(VectorInput),
     /// The neighbors of `2 * mean(positive) - mean(negative)`, or of `mean(positive)` if `negative`

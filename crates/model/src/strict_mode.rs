@@ -9,6 +9,7 @@ use crate::{ClusterVersion, CollectionConfig, CollectionId, Error, Result, Tunin
 /// A collection in one version of the shard map.
 pub trait CollectionView: Send + Sync {
     fn get_id(&self) -> CollectionId;
+    fn get_name(&self) -> &str;
     fn get_config(&self) -> &CollectionConfig;
 }
 

@@ -144,6 +144,11 @@ impl Node {
         Some(&self.components.get()?.storage)
     }
 
+    /// `None` until the node has joined its cluster and recovered its WAL.
+    pub fn get_transport(&self) -> Option<&liveshard_transport::Transport> {
+        Some(&self.components.get()?.transport)
+    }
+
     /// Tells the other nodes which fraction of its cores this process has recently used.
     pub fn report_cpu_utilization(&self, utilization: f32) {
         if let Some(components) = self.components.get() {

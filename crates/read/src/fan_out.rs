@@ -60,6 +60,7 @@ pub async fn read_shards<O: ReadOperation>(
     shard_ids: &[ShardId],
     operation: O,
 ) -> CollectionResult<Vec<O::Output>> {
+    let _timer = reader.runtime.start_stage(Stage::FanOut);
     let fan_out = FanOut {
         reader,
         resolved,

@@ -45,7 +45,7 @@ pub use reclaimer::Reclaimer;
 pub use request_scope::RequestScope;
 pub use runtime::{Executor, MAX_INLINE_COST_NS, Platform, Pool, Runtime};
 pub use space_budget::{SpaceBudget, SpacePurpose, SpaceReservation, SpaceShortage};
-pub use stage_timings::{Stage, StageTimer, StageTimings};
+pub use stage_timings::{Stage, StageMaxima, StageTimer, StageTimings};
 pub use task::Task;
 pub use volatile_file::VolatileFile;
 pub use working_memory::{WorkingMemory, WorkingReservation};

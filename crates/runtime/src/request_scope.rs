@@ -13,6 +13,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll},
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
@@ -23,7 +24,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Executor, Pool, Runtime, memory_budget::Reservation};
+use crate::{Executor, Pool, Runtime, StageMaxima, memory_budget::Reservation};
 
 /// A request is expensive once it has run for this long, not counting its waits.
 const MAX_ORDINARY_RUN_TIME_NS: u64 = 20_000_000;
@@ -48,6 +49,7 @@ pub struct RequestScope {
     /// One permit per byte of a read buffer.
     buffer_permits: OnceLock<Arc<Semaphore>>,
     run_time_ns: AtomicU64,
+    stage_maxima: StageMaxima,
     /// The running steps, unfinished jobs and waits for memory.
     activity_count: AtomicUsize,
     finished_activity_count: AtomicUsize,
@@ -82,6 +84,7 @@ impl RequestScope {
             reservation: Mutex::default(),
             buffer_permits: OnceLock::new(),
             run_time_ns: AtomicU64::default(),
+            stage_maxima: StageMaxima::default(),
             activity_count: AtomicUsize::default(),
             finished_activity_count: AtomicUsize::default(),
             memory_wait_count: AtomicUsize::default(),
@@ -191,6 +194,15 @@ impl RequestScope {
             usize::from(CURRENT_SCOPE.try_with(|scope| Arc::ptr_eq(scope, self)) == Ok(true));
         let activity_count = self.activity_count.load(Relaxed);
         activity_count.max(self.finished_activity_count.swap(0, Relaxed)) > own_count
+    }
+
+    /// Returns the duration of the request's steps and jobs, without its waits.
+    pub fn get_run_time(&self) -> Duration {
+        Duration::from_nanos(self.run_time_ns.load(Relaxed))
+    }
+
+    pub fn get_stage_maxima(&self) -> &StageMaxima {
+        &self.stage_maxima
     }
 
     pub fn is_expensive(&self) -> bool {

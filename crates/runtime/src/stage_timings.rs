@@ -1,10 +1,20 @@
 //! Histograms of the time that searches and writes spend in each stage. See `docs/monitoring.md`.
 
-use std::{array, time::Duration};
+use std::{
+    array,
+    iter::zip,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use prometheus::{Histogram, HistogramOpts, HistogramVec, exponential_buckets};
 use strum::{EnumCount, VariantNames};
 use tokio::time::Instant;
+
+use crate::RequestScope;
 
 /// The buckets range from 50 µs to 4 s.
 const FIRST_BUCKET_SECONDS: f64 = 50e-6;
@@ -24,6 +34,8 @@ pub enum Stage {
     FirstRound,
     /// A further round, which rescores candidates or scans more lists.
     LaterRound,
+    /// Any read of a set of shards, with its retries, until its slowest part has returned.
+    FanOut,
     /// One remote part, as its coordinator sees it.
     PartCall,
     /// The time from the first queued part until the flush of the frames.
@@ -40,6 +52,8 @@ pub enum Stage {
     FirstRead,
     /// The work of a part that returns to the replica of an earlier round.
     LaterRead,
+    /// One shard's part of a write, with its retries, as its coordinator sees it.
+    WriteCall,
     /// A write on its shard's leader, from its arrival until it is durable and applied.
     WriteCommit,
 }
@@ -78,6 +92,7 @@ impl StageTimings {
         StageTimer {
             timings: self,
             stage,
+            scope: RequestScope::find_current(),
             start_time: Instant::now(),
         }
     }
@@ -88,12 +103,37 @@ impl StageTimings {
 pub struct StageTimer<'a> {
     timings: &'a StageTimings,
     stage: Stage,
+    /// A cancelled timer is dropped outside of its scope.
+    scope: Option<Arc<RequestScope>>,
     start_time: Instant,
 }
 
 impl Drop for StageTimer<'_> {
     fn drop(&mut self) {
-        (self.timings).record_duration(self.stage, self.start_time.elapsed());
+        let duration = self.start_time.elapsed();
+        self.timings.record_duration(self.stage, duration);
+        if let Some(scope) = &self.scope {
+            let duration_us = duration.as_micros().try_into().unwrap_or(u32::MAX);
+            scope.get_stage_maxima().0[self.stage as usize].fetch_max(duration_us, Relaxed);
+        }
+    }
+}
+
+/// The longest instance of each stage in one request, in µs.
+#[derive(Default)]
+pub struct StageMaxima([AtomicU32; Stage::COUNT]);
+
+impl StageMaxima {
+    /// Omits the stages that the request has not passed.
+    pub fn list_durations(&self) -> impl Iterator<Item = (&'static str, Duration)> {
+        zip(Stage::VARIANTS, &self.0)
+            .map(|(&name, duration_us)| {
+                (
+                    name,
+                    Duration::from_micros(duration_us.load(Relaxed).into()),
+                )
+            })
+            .filter(|(_, duration)| !duration.is_zero())
     }
 }
 

@@ -93,6 +93,10 @@ impl CollectionView for Collection {
         self.id
     }
 
+    fn get_name(&self) -> &str {
+        &self.name
+    }
+
     fn get_config(&self) -> &CollectionConfig {
         &self.config
     }

@@ -9,7 +9,7 @@ use liveshard_replication::{ProposeError, Replication};
 use liveshard_routing::{
     CollectionError, CollectionResult, ResolvedCollection, ShardBackoff, get_placement,
 };
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, Stage};
 use liveshard_shard_map::Shard;
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
@@ -66,6 +66,7 @@ pub async fn propose_to_shard(
     shard_id: ShardId,
     command: ShardCommand,
 ) -> CollectionResult<(u64, Vec<PointId>)> {
+    let _timer = proposer.runtime.start_stage(Stage::WriteCall);
     proposer.runtime.pass_failpoint("node.propose").await;
     let request_lease = proposer.replication.allocate_request_id();
     let global_shard_id = GlobalShardId {

@@ -1,9 +1,12 @@
-//! The cluster overview as gauges. The number of series depends only on the number of nodes.
+//! The cluster overview as gauges. The number of series is bounded by the number of nodes.
 
-use liveshard_model::{ClusterOverview, NodeOverview, ShardHealth};
-use prometheus::{IntGauge, IntGaugeVec, Opts, Registry};
+use std::{collections::BTreeSet, time::Duration};
 
-use super::{encode_registry, register_metric};
+use futures::{StreamExt, stream};
+use liveshard_model::{ClusterOverview, CollectionInfo, NodeOverview, Service, ShardHealth};
+use prometheus::{GaugeVec, IntGauge, IntGaugeVec, Opts, Registry};
+
+use super::{collection_metrics::MAX_LABELED_COLLECTION_COUNT, encode_registry, register_metric};
 
 const SHARD_HEALTH_LABELS: [(ShardHealth, &str); 3] = [
     (ShardHealth::Healthy, "healthy"),
@@ -11,7 +14,34 @@ const SHARD_HEALTH_LABELS: [(ShardHealth, &str); 3] = [
     (ShardHealth::Unavailable, "unavailable"),
 ];
 
-pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
+const CONCURRENT_DESCRIPTION_COUNT: usize = 4;
+/// Below Prometheus's default timeout of a scrape.
+const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Describes the first collections by name. Omits those that do not respond in time.
+pub(crate) async fn collect_collection_infos(
+    service: &dyn Service,
+    overview: &ClusterOverview,
+) -> Vec<(String, CollectionInfo)> {
+    let names = BTreeSet::from_iter(
+        overview
+            .shards
+            .iter()
+            .map(|shard| shard.collection_name.clone()),
+    );
+    stream::iter(names.into_iter().take(MAX_LABELED_COLLECTION_COUNT))
+        .map(|name| async move { (service.get_collection_info(&name).await).map(|info| (name, info)) })
+        .buffer_unordered(CONCURRENT_DESCRIPTION_COUNT)
+        .take_until(tokio::time::sleep(DESCRIPTION_TIMEOUT))
+        .filter_map(|result| std::future::ready(result.ok()))
+        .collect()
+        .await
+}
+
+pub(crate) fn encode_cluster_metrics(
+    overview: &ClusterOverview,
+    collections: &[(String, CollectionInfo)],
+) -> String {
     let registry = Registry::new_custom(Some("liveshard_cluster".into()), None)
         .expect("the prefix is not empty");
     let register_gauges = |name: &str, help: &str, labels: &[&str]| {
@@ -87,6 +117,27 @@ pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
         shards
             .with_label_values(&[label])
             .set(matching.count() as i64);
+    }
+
+    let points = register_gauges(
+        "collection_points",
+        "Points of the collection",
+        &["collection"],
+    );
+    let options = Opts::new(
+        "collection_estimated_recall",
+        "The lowest estimated recall@10 of the collection's vector names",
+    );
+    let recalls = register_metric(&registry, GaugeVec::new(options, &["collection"]));
+    for (name, info) in collections {
+        if let Some(statistics) = &info.statistics {
+            points
+                .with_label_values(&[name])
+                .set(statistics.point_count as i64);
+        }
+        if let Some(recall) = info.estimated_recalls.values().copied().reduce(f32::min) {
+            recalls.with_label_values(&[name]).set(recall.into());
+        }
     }
 
     let transfers = register_gauges("transfers", "Unfinished transfers", &["stage"]);

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, time::SystemTime};
 
+use itertools::Itertools;
 use liveshard_model::{MapVersion, NodeId, ShardId, TransferId};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -34,23 +35,40 @@ pub(crate) struct RecordedEvent {
     event: Event,
 }
 
+impl RecordedEvent {
+    pub(super) fn new(time: SystemTime, map_version: MapVersion, event: Event) -> Self {
+        Self {
+            time: format_time(time),
+            map_version,
+            event,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct EventLog(Mutex<VecDeque<RecordedEvent>>);
 
 impl EventLog {
     pub fn record_event(&self, map_version: MapVersion, event: Event) {
-        let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
         let mut events = self.0.lock();
-        events.push_front(RecordedEvent {
-            time,
-            map_version,
-            event,
-        });
+        events.push_front(RecordedEvent::new(SystemTime::now(), map_version, event));
         events.truncate(MAX_EVENT_COUNT);
     }
 
-    /// Returns the newest event first.
-    pub(crate) fn list_events(&self) -> VecDeque<RecordedEvent> {
-        self.0.lock().clone()
+    /// Returns the newest event first, which `other_events` must too.
+    pub(crate) fn list_events(&self, other_events: Vec<RecordedEvent>) -> Vec<RecordedEvent> {
+        let events = self.0.lock().clone().into_iter();
+        events
+            .merge_by(other_events, |left, right| left.time >= right.time)
+            .collect()
     }
+}
+
+pub(super) fn format_time(time: SystemTime) -> String {
+    humantime::format_rfc3339_millis(time).to_string()
+}
+
+/// Unlike `{:?}`, this keeps the combining marks that many scripts need.
+pub fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.escape_debug()).replace("\\'", "'")
 }

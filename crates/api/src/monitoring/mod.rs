@@ -1,15 +1,27 @@
-//! Prometheus metrics and recent events.
+//! Prometheus metrics, recent events, slow requests and the history of latencies.
 
 mod cluster_metrics;
+mod collection_metrics;
+mod deletions;
 mod events;
+mod history;
 mod node_metrics;
 mod request_metrics;
+mod request_shape;
+mod request_trace;
+mod slow_requests;
 
 use prometheus::{Registry, TextEncoder, core::Collector};
 
-pub(crate) use self::{cluster_metrics::encode_cluster_metrics, request_metrics::RequestTimer};
+pub(crate) use self::{
+    cluster_metrics::{collect_collection_infos, encode_cluster_metrics},
+    request_metrics::RequestTimer,
+    request_trace::{RequestTrace, trace_request},
+    slow_requests::SlowRequestLog,
+};
 pub use self::{
-    events::{Event, EventLevel, EventLog},
+    events::{Event, EventLevel, EventLog, quote_name},
+    history::{IntervalIndex, RequestHistory, RequestSample, SAMPLE_INTERVAL, get_unix_time},
     node_metrics::{NodeMetrics, NodeStatus},
 };
 

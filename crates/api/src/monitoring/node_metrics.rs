@@ -4,7 +4,10 @@ use liveshard_model::MapVersion;
 use liveshard_runtime::StageTimings;
 use prometheus::{IntGauge, Opts, Registry};
 
-use super::{encode_registry, register_metric, request_metrics::RequestMetrics};
+use super::{
+    IntervalIndex, RequestHistory, collection_metrics::CollectionMetrics, encode_registry,
+    register_metric, request_metrics::RequestMetrics,
+};
 
 /// The cluster as this node sees it.
 pub struct NodeStatus {
@@ -16,6 +19,8 @@ pub struct NodeStatus {
 pub struct NodeMetrics {
     registry: Registry,
     pub(super) requests: RequestMetrics,
+    pub(super) collections: CollectionMetrics,
+    pub(crate) certificate_expiry_time: IntGauge,
     pub(crate) is_ready: IntGauge,
     pub(crate) connection_count: IntGauge,
     pub(crate) inflight_body_bytes: IntGauge,
@@ -43,6 +48,11 @@ impl NodeMetrics {
         let register_gauge = |name, help| register_metric(&registry, IntGauge::new(name, help));
         Self {
             requests: RequestMetrics::new(&registry),
+            collections: CollectionMetrics::new(&registry),
+            certificate_expiry_time: register_gauge(
+                "liveshard_tls_certificate_expiry_timestamp_seconds",
+                "When the first certificate of --tls-cert expires, or 0 without TLS",
+            ),
             is_ready: register_gauge("liveshard_ready", "1 if /readyz succeeds"),
             connection_count: register_gauge(
                 "liveshard_client_connections",
@@ -85,6 +95,19 @@ impl NodeMetrics {
         self.replica_count.set(status.replica_count as i64);
         self.unreachable_peer_count
             .set(status.unreachable_peer_count as i64);
+    }
+
+    /// Frees the labels of the collections for which `is_present` is false.
+    pub fn retain_collections(&self, is_present: impl Fn(&str) -> bool) {
+        self.collections.retain_collections(is_present);
+    }
+
+    pub(super) fn get_map_version(&self) -> MapVersion {
+        MapVersion(self.map_version.get() as u64)
+    }
+
+    pub(crate) fn sample_requests(&self, history: &RequestHistory, interval_index: IntervalIndex) {
+        history.record_totals(interval_index, self.requests.get_totals());
     }
 
     pub(crate) fn encode_text(&self) -> String {

@@ -30,6 +30,7 @@ pub fn build_router() -> Router<Arc<dyn Service>> {
         "/console/dom.js" => "dom.js", "text/javascript";
         "/console/latency.js" => "latency.js", "text/javascript";
         "/console/main.js" => "main.js", "text/javascript";
+        "/console/transfers.js" => "transfers.js", "text/javascript";
         "/openapi.yaml" => "openapi.yaml", "application/yaml";
     };
     // A relative location also works behind a proxy that adds a path prefix.

@@ -19,8 +19,15 @@ pub(super) fn get_rest_access(method: &Method, route: &str) -> Access {
             }
             _ if route.starts_with("/console/") => Access::Public,
             "/aliases" | "/collections" => Access::Listing,
-            "/backups" | "/cluster" | "/cluster/events" | "/cluster/overview" | "/metrics"
-            | "/metrics/cluster" | "/restores" => Access::GlobalRead,
+            "/backups"
+            | "/cluster"
+            | "/cluster/events"
+            | "/cluster/history"
+            | "/profiler/slow_requests"
+            | "/cluster/overview"
+            | "/metrics"
+            | "/metrics/cluster"
+            | "/restores" => Access::GlobalRead,
             _ => Access::Manage,
         };
     };

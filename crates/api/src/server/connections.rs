@@ -175,7 +175,7 @@ async fn serve_connection(connection: Connection, router: Router) {
     let stream = match tls_identity {
         None => Either::Left(socket),
         Some(tls) => {
-            let handshake = timeout(header_timeout, tls.0.accept(socket));
+            let handshake = timeout(header_timeout, tls.acceptor.accept(socket));
             let Some(Ok(Ok(stream))) = close.run_until_cancelled(handshake).await else {
                 return;
             };
@@ -243,6 +243,7 @@ async fn serve_connection(connection: Connection, router: Router) {
             _ = &mut connection => return,
             true = is_unused => {}
             () = close.cancelled() => {}
+            () = wait_for_reconnection(&server), if matches!(protocol, Protocol::Grpc) => {}
         }
         connection.as_mut().graceful_shutdown();
         let _ = connection.await;
@@ -259,4 +260,11 @@ async fn serve_connection(connection: Connection, router: Router) {
         () = serve => {}
         () = unsent_responses.wait_for_timeout(server.options.body_timeout, &close) => {}
     }
+}
+
+/// A gRPC client keeps its connection for good, whatever the load balancer in between would choose.
+async fn wait_for_reconnection(server: &Server) {
+    // Connections that began together must not end together.
+    let max_age = (server.options.max_connection_age).mul_f64(rand::random_range(0.8..1.0));
+    let _ = timeout(max_age, server.reconnection_requests.subscribe().changed()).await;
 }

@@ -33,7 +33,12 @@ use super::{
     grant::{Access, Credential, Grant},
     response_body::attach_scope,
 };
-use crate::{client_context::ClientContext, grpc, monitoring::RequestTimer, rest};
+use crate::{
+    client_context::ClientContext,
+    grpc,
+    monitoring::{RequestTimer, RequestTrace},
+    rest,
+};
 
 /// How long the body of a refused HTTP/1 request is read and discarded. A client that sends its
 /// whole request before it reads would otherwise see a closed connection instead of the refusal.
@@ -118,7 +123,7 @@ impl Protocol {
         mut request: Request,
         next: Next,
     ) -> Response {
-        let timer = RequestTimer::new(&server.metrics, self, &request);
+        let mut timer = RequestTimer::new(&server, self, &request);
         let version = request.version();
         let raw_body = request.extensions_mut().remove::<RawBody>();
         let admission = match self.admit_request(&server, &request) {
@@ -140,7 +145,7 @@ impl Protocol {
                 let meter = BodyMeter::attach_meter(server.clone(), body_kind, &mut request);
                 let result = match body_kind {
                     BodyKind::Buffered => {
-                        self.run_in_scope(&server, access, grant, request, next)
+                        self.run_in_scope(&server, &mut timer, access, grant, request, next)
                             .await
                     }
                     BodyKind::Streamed => run_upload(&server, request, next).await,
@@ -161,12 +166,16 @@ impl Protocol {
     async fn run_in_scope(
         self,
         server: &Arc<Server>,
+        timer: &mut RequestTimer<'_>,
         access: Access,
         grant: Grant,
         mut request: Request,
         next: Next,
     ) -> Result<Response, Refusal> {
         let deadline = Deadline::from_request(self, &mut request)?;
+        let scope = RequestScope::new(&server.runtime);
+        let trace = RequestTrace::new(server.clone(), scope.clone());
+        timer.trace = Some(trace.clone());
         let client = ClientContext {
             grant,
             access,
@@ -174,8 +183,8 @@ impl Protocol {
                 .find_parameter()
                 .map_or_else(OnceLock::new, OnceLock::from),
             usage: server.usage.clone(),
+            trace,
         };
-        let scope = RequestScope::new(&server.runtime);
         let response = tokio::select! {
             biased;
             response = scope.run_request(client.run_request(next.run(request))) => response,

@@ -41,7 +41,10 @@ pub(crate) use self::{
     guard::Protocol,
     raw_body::RawBody,
 };
-use crate::{EventLog, NodeMetrics, strict_mode::UsageTable};
+use crate::{
+    EventLog, IntervalIndex, NodeMetrics, RequestHistory, monitoring::SlowRequestLog,
+    strict_mode::UsageTable,
+};
 
 pub(crate) const LIVENESS_TEXT: &str = "healthz check passed";
 
@@ -63,6 +66,9 @@ pub struct ServerOptions {
     pub header_timeout: Duration,
     /// Applies to a whole request body, and to each part of a streamed one or of a response.
     pub body_timeout: Duration,
+    /// A gRPC connection gets `GOAWAY` after up to this time, so that its client can reach new nodes.
+    pub max_connection_age: Duration,
+    pub slow_request_threshold: Duration,
 }
 
 impl Default for ServerOptions {
@@ -78,6 +84,8 @@ impl Default for ServerOptions {
             // requests would otherwise race with the close.
             header_timeout: Duration::from_secs(120),
             body_timeout: Duration::from_secs(120),
+            max_connection_age: Duration::from_secs(3600),
+            slow_request_threshold: Duration::from_millis(500),
         }
     }
 }
@@ -86,6 +94,10 @@ impl Default for ServerOptions {
 pub struct Server {
     pub metrics: NodeMetrics,
     pub events: EventLog,
+    pub history: RequestHistory,
+    pub(crate) slow_requests: SlowRequestLog,
+    /// Each change sends `GOAWAY` on the open gRPC connections.
+    reconnection_requests: watch::Sender<()>,
     runtime: Runtime,
     options: ServerOptions,
     tls_identity: watch::Sender<Option<TlsIdentity>>,
@@ -107,6 +119,9 @@ impl Server {
             is_keep_alive_enabled: AtomicBool::new(true),
             metrics: NodeMetrics::new(runtime.get_stage_timings()),
             events: EventLog::default(),
+            history: RequestHistory::default(),
+            slow_requests: SlowRequestLog::default(),
+            reconnection_requests: watch::Sender::default(),
             usage: Arc::default(),
             runtime,
             options,
@@ -124,6 +139,20 @@ impl Server {
         self.is_keep_alive_enabled.store(false, Ordering::Relaxed);
     }
 
+    /// Asks the gRPC clients to open new connections. Their calls in flight finish.
+    pub fn request_reconnection(&self) {
+        self.reconnection_requests.send_replace(());
+    }
+
+    /// Adds the requests since the previous call to this node's samples.
+    pub fn sample_requests(&self, interval_index: IntervalIndex) {
+        self.metrics.sample_requests(&self.history, interval_index);
+    }
+
+    pub(crate) fn get_slow_request_threshold(&self) -> Duration {
+        self.options.slow_request_threshold
+    }
+
     pub(crate) fn encode_metrics(&self, is_ready: bool) -> String {
         let count_acquired_permits = |semaphore: &Semaphore, limit| {
             (compute_permit_count(limit) - semaphore.available_permits()) as i64
@@ -133,6 +162,14 @@ impl Server {
             count_acquired_permits(&self.connection_permits, options.max_connections);
         let body_bytes =
             count_acquired_permits(&self.body_byte_permits, options.max_inflight_body_bytes);
+        let expiry_time = self
+            .tls_identity
+            .borrow()
+            .as_ref()
+            .map(|tls| tls.expiry_time);
+        metrics
+            .certificate_expiry_time
+            .set(expiry_time.unwrap_or(0));
         metrics.is_ready.set(is_ready.into());
         metrics.connection_count.set(connection_count);
         metrics.inflight_body_bytes.set(body_bytes);

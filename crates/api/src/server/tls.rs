@@ -14,7 +14,11 @@ use tokio_rustls::{
 use crate::BYTE_ORDER_MARK;
 
 #[derive(Clone)]
-pub struct TlsIdentity(pub(super) TlsAcceptor);
+pub struct TlsIdentity {
+    pub(super) acceptor: TlsAcceptor,
+    /// The end of the first certificate's validity, in seconds since the Unix epoch.
+    pub(super) expiry_time: i64,
+}
 
 impl TlsIdentity {
     pub fn from_pem_files(certificate_path: &Path, key_path: &Path) -> io::Result<Self> {
@@ -29,12 +33,18 @@ impl TlsIdentity {
         let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?).map_err(|_| {
             io::Error::other("expected an unencrypted private key in PEM format, as ASCII or UTF-8")
         })?;
+        let (_, certificate) =
+            x509_parser::parse_x509_certificate(&chain[0]).map_err(io::Error::other)?;
+        let expiry_time = certificate.validity().not_after.timestamp();
         let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map_err(io::Error::other)?;
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self {
+            acceptor: Arc::new(config).into(),
+            expiry_time,
+        })
     }
 }
 

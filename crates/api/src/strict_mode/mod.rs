@@ -17,7 +17,10 @@ use liveshard_model::{
 use qdrant_client::qdrant::StrictModeConfig;
 
 pub(crate) use self::usage::UsageTable;
-use crate::{admin::json_form::JsonForm, client_context::ClientContext, reads::Query};
+use crate::{
+    admin::json_form::JsonForm, client_context::ClientContext, monitoring::trace_request,
+    reads::Query,
+};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Request<'a> {
@@ -57,6 +60,7 @@ pub(crate) async fn admit_request(
     let Some(collection) = service.find_unlocked_collection(name) else {
         return Ok(());
     };
+    trace_request(&collection, request);
     let Some(checker) = Checker::from_config(collection.get_config())? else {
         return Ok(());
     };

@@ -1,4 +1,9 @@
-use std::io::Write;
+use std::{io::Write, time::Duration};
+
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use liveshard_api::ServerOptions;
+use tokio::{net::TcpStream, task::JoinHandle, time::timeout};
 
 use flate2::{Compression, write::GzEncoder};
 use qdrant_client::qdrant::{self as proto, qdrant_client::QdrantClient};
@@ -124,5 +129,38 @@ async fn shutdown_finishes_requests_in_flight() {
     grpc_request.await.unwrap().unwrap();
     for result in harness.servers.join_all().await {
         result.unwrap();
+    }
+}
+
+/// Opens an HTTP/2 connection with one call, and returns its task, which ends with the connection.
+async fn open_grpc_connection(
+    harness: &Harness,
+) -> (http2::SendRequest<String>, JoinHandle<hyper::Result<()>>) {
+    let address = harness.grpc_url.trim_start_matches("http://");
+    let socket = TokioIo::new(TcpStream::connect(address).await.unwrap());
+    let (mut sender, connection) = http2::handshake(TokioExecutor::new(), socket)
+        .await
+        .unwrap();
+    let task = tokio::spawn(connection);
+    let request = hyper::Request::post(&harness.grpc_url).body(String::new());
+    sender.send_request(request.unwrap()).await.unwrap();
+    (sender, task)
+}
+
+#[tokio::test]
+async fn grpc_connection_is_closed_gracefully_at_its_age_limit_or_on_request() {
+    for max_age_seconds in [2, 3600] {
+        let harness = Harness::from_options(ServerOptions {
+            max_connection_age: Duration::from_secs(max_age_seconds),
+            header_timeout: Duration::from_secs(3600),
+            ..ServerOptions::default()
+        })
+        .await;
+        let (_sender, connection) = open_grpc_connection(&harness).await;
+        if max_age_seconds == 3600 {
+            harness.server.request_reconnection();
+        }
+        let result = timeout(Duration::from_secs(120), connection).await;
+        result.unwrap().unwrap().unwrap();
     }
 }

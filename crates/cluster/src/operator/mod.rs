@@ -6,10 +6,11 @@ mod overview;
 mod plans;
 mod quorum_loss;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    ClusterOperation, ClusterOverview, Error, GlobalShardId, NodeId, Result, TransferPlan,
+    ClusterOperation, ClusterOverview, CollectionId, Error, GlobalShardId, NodeId, Result,
+    ShardHealth, TransferPlan,
 };
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Command, OperationCommand, Planner, Shard, ShardMap, TransferRequest};
@@ -79,6 +80,29 @@ impl Cluster {
     ) -> T {
         let node_ids = map.nodes.keys().copied().collect();
         self.plan_with_reports(map, node_ids, plan).await
+    }
+
+    /// Returns the health of each collection's worst shard. It sends no message, so it misses the
+    /// conditions of replicas that only their nodes report.
+    pub async fn estimate_collection_healths(
+        &self,
+        map: Arc<ShardMap>,
+    ) -> BTreeMap<CollectionId, ShardHealth> {
+        self.plan_with_reports(map, Vec::new(), |planner| {
+            let collections = planner
+                .map
+                .collections
+                .iter()
+                .filter_map(|(&id, collection)| {
+                    let healths = collection
+                        .shards
+                        .iter()
+                        .map(|shard| planner.get_shard_health(shard));
+                    Some((id, healths.max()?))
+                });
+            collections.collect()
+        })
+        .await
     }
 
     /// Applies `Planner::check_working_majority` to the transfer of a shard, with fresh reports.

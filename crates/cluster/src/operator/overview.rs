@@ -84,6 +84,8 @@ fn describe_nodes(planner: Planner, transport: &Transport) -> Vec<NodeOverview> 
         max_downtime_seconds: node
             .max_maintenance_downtime
             .map(|downtime| downtime.as_secs()),
+        rebuild_delay_seconds: (planner.find_remaining_rebuild_delay(node.id))
+            .map(|delay| delay.as_millis().div_ceil(1000) as u64),
         replica_count: replica_counts[&node.id],
         free_bytes: planner.observations.free_byte_counts.get(&node.id).copied(),
         supported_cluster_version: status.protocol_version,

@@ -11,8 +11,8 @@ use itertools::Itertools;
 use liveshard_cli_support::terminal::{escape_text, format_bytes, format_table};
 use liveshard_model::{
     ClusterOverview, ClusterVersion, DiskWait, MajorityLoss, MapVersion, NodeId, NodeOverview,
-    PlacementProblem, PlannedTransfer, Remedy, ReplicaCondition, ShardHealth, ShardOverview,
-    TransferOverview, TransferPlan,
+    PlacementProblem, PlannedTransfer, ReplicaCondition, ShardHealth, ShardOverview,
+    TransferOverview, TransferPlan, Warning,
 };
 use serde::Serialize;
 
@@ -46,6 +46,7 @@ pub struct ClusterStatus {
     critical_racks: Vec<String>,
     /// The number of shards that have each rack as their `critical_rack`.
     rack_dependent_shard_counts: BTreeMap<String, usize>,
+    warnings: Vec<Warning>,
 }
 
 impl ClusterStatus {
@@ -59,37 +60,23 @@ impl ClusterStatus {
             Some(_) if overview.cluster_conflicts.is_empty() => ShardHealth::Healthy,
             _ => ShardHealth::Degraded,
         };
-        let nodes = overview.nodes.iter();
-        let versions =
-            nodes.filter_map(|node| Some((node.peer_id, node.supported_cluster_version?)));
-        let max_version = versions.clone().map(|(_, version)| version).max();
-        let outdated_peer_ids = versions
-            .filter(|&(_, version)| Some(version) < max_version)
-            .map(|(peer_id, _)| peer_id)
-            .collect();
-        let mut impaired_peer_ids = BTreeMap::<_, BTreeSet<_>>::new();
-        for replica in (overview.shards.iter()).flat_map(|shard| &shard.impaired_replicas) {
-            (impaired_peer_ids.entry(replica.condition).or_default()).insert(replica.peer_id);
-        }
-        impaired_peer_ids.remove(&ReplicaCondition::Unreachable);
         Self {
             health: healths.clone().fold(metadata_health, Ord::max),
             cluster_version: overview.cluster_version,
-            outdated_peer_ids,
+            outdated_peer_ids: overview.list_outdated_peers(),
             map_version: overview.map_version,
             metadata_leader_id: overview.metadata_leader_id,
             node_count: overview.nodes.len(),
             unreachable_node_count: count_nodes(|node| !node.is_reachable),
-            hung_disk_peer_ids: (overview.nodes.iter())
-                .filter(|node| node.is_disk_hung)
-                .map(|node| node.peer_id)
-                .collect(),
+            hung_disk_peer_ids: overview.list_hung_disk_peers(),
             draining_node_count: count_nodes(|node| node.is_draining),
             maintenance_node_count: count_nodes(|node| node.max_downtime_seconds.is_some()),
             shard_count: overview.shards.len(),
             degraded_shard_count: count_shards(ShardHealth::Degraded),
             unavailable_shard_count: count_shards(ShardHealth::Unavailable),
-            impaired_peer_ids,
+            impaired_peer_ids: overview.group_impaired_peers(),
+            rack_dependent_shard_counts: overview.count_rack_dependent_shards(),
+            warnings: overview.list_warnings(),
             transfer_count: overview.transfers.len(),
             throttle_bytes_per_second: overview.throttle_bytes_per_second,
             placement_problems: overview.placement_problems,
@@ -98,11 +85,6 @@ impl ClusterStatus {
             majority_loss: overview.majority_loss,
             quorum_loss: overview.quorum_loss,
             critical_racks: overview.critical_racks,
-            rack_dependent_shard_counts: BTreeMap::from_iter(
-                (overview.shards.iter())
-                    .filter_map(|shard| shard.critical_rack.clone())
-                    .counts(),
-            ),
         }
     }
 }
@@ -142,80 +124,20 @@ impl fmt::Display for ClusterStatus {
                 format_bytes(rate.get())
             )?;
         }
-        if !self.hung_disk_peer_ids.is_empty() {
-            let peer_ids = self.hung_disk_peer_ids.iter().join(", ");
-            write!(formatter, "\nHung disks: peers {peer_ids}")?;
-        }
-        for (condition, peer_ids) in &self.impaired_peer_ids {
-            let (name, peer_ids) = (condition.get_name(), peer_ids.iter().join(", "));
-            write!(formatter, "\nReplicas:   {name} on peers {peer_ids}")?;
-        }
-        for conflict in &self.cluster_conflicts {
-            write!(formatter, "\nConflict:   {}", escape_text(conflict))?;
-        }
-        for rack in &self.critical_racks {
-            write!(
-                formatter,
-                "\nRacks:      a failure of rack `{}` stops all writes: the other racks have no node majority",
-                escape_text(rack)
-            )?;
-        }
-        for (rack, shard_count) in &self.rack_dependent_shard_counts {
-            write!(
-                formatter,
-                "\nRacks:      a failure of rack `{}` makes {shard_count} shards unavailable, until their replicas are separated",
-                escape_text(rack)
-            )?;
-        }
-        if let Some(loss) = &self.majority_loss {
-            let peer_ids = loss.unreachable_peer_ids.iter().join(", ");
-            write!(
-                formatter,
-                "\nWrites:     refused, because there is no node majority without peers [{peer_ids}]"
-            )?;
-            write_advice(formatter, &loss.advice, loss.remedy.as_ref())?;
-        }
-        if let Some(loss) = &self.quorum_loss {
-            let peer_ids = loss.unreachable_peer_ids.iter().join(", ");
-            write!(formatter, "\nQuorum:     lost without peers [{peer_ids}]")?;
-            write_advice(formatter, &loss.advice, loss.remedy.as_ref())?;
-        }
-        for wait in &self.disk_waits {
-            write_disk_wait(formatter, wait)?;
+        for warning in &self.warnings {
+            write_warning(formatter, warning)?;
         }
         formatter.write_str(&format_problems(&self.placement_problems))
     }
 }
 
-fn write_disk_wait(formatter: &mut fmt::Formatter<'_>, wait: &DiskWait) -> fmt::Result {
-    let peer_ids = wait.waiting_peer_ids.iter().join(", ");
-    if wait.awaited_peer_id.is_none() && wait.awaited_address.is_none() {
-        write!(
-            formatter,
-            "\nWaiting:    peers [{peer_ids}] have a damaged log"
-        )?;
-        return write_advice(formatter, &wait.advice, wait.remedy.as_ref());
+fn write_warning(formatter: &mut fmt::Formatter<'_>, warning: &Warning) -> fmt::Result {
+    let label = format!("{}:", warning.label);
+    write!(formatter, "\n{label:<11} {}", escape_text(&warning.message))?;
+    if let Some(advice) = &warning.advice {
+        write!(formatter, "\n  Advice:   {}", escape_text(advice))?;
     }
-    write!(
-        formatter,
-        "\nWaiting:    peers [{peer_ids}] need {} at {} to confirm that their disks are current",
-        (wait.awaited_peer_id).map_or("the node".to_owned(), |id| format!("peer {id}")),
-        escape_text(
-            wait.awaited_address
-                .as_deref()
-                .unwrap_or("an unknown address")
-        ),
-    )?;
-    write_advice(formatter, &wait.advice, wait.remedy.as_ref())
-}
-
-fn write_advice(
-    formatter: &mut fmt::Formatter<'_>,
-    advice: &str,
-    remedy: Option<&Remedy>,
-) -> fmt::Result {
-    write!(formatter, "\n  Advice:   {}", escape_text(advice))?;
-    if let Some(remedy) = remedy {
+    if let Some(remedy) = &warning.remedy {
         let (command, risk) = (escape_text(&remedy.command), escape_text(&remedy.risk));
         write!(formatter, "\n  Command:  {command}\n  Risk:     {risk}")?;
     }

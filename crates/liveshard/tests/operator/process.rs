@@ -206,6 +206,10 @@ async fn sighup_reloads_a_valid_certificate_and_ends_no_process() -> Result<()> 
     harness.send_signal(Signal::HUP)?;
     wait_for_handshake(&second_certificate).await?;
 
+    // A renewed Kubernetes secret sends no signal.
+    let second_certificate = write_certificate()?;
+    wait_for_handshake(&second_certificate).await?;
+
     fs::write(config.data_directory.join("key.pem"), "")?;
     harness.send_signal(Signal::HUP)?;
     harness

@@ -108,13 +108,18 @@ impl Planner<'_> {
 
     /// Whether the node's replicas must be rebuilt.
     fn requires_rebuild(&self, node_id: NodeId) -> bool {
-        let is_deferred = || {
-            (self.map.nodes.get(&node_id))
-                .filter(|node| node.state != NodeState::Leaving)
-                .and_then(|node| node.max_maintenance_downtime)
-                .is_some_and(|max_downtime| !self.is_unreachable_for(node_id, max_downtime))
-        };
-        self.is_lost(node_id) && !is_deferred()
+        self.find_remaining_rebuild_delay(node_id) == Some(Duration::ZERO)
+    }
+
+    /// Returns the time until `requires_rebuild` holds, or `None` for a reachable node that stays.
+    pub fn find_remaining_rebuild_delay(&self, node_id: NodeId) -> Option<Duration> {
+        if self.has_state(node_id, NodeState::Leaving) {
+            return Some(Duration::ZERO);
+        }
+        let max_downtime =
+            (self.map.nodes.get(&node_id)).and_then(|node| node.max_maintenance_downtime);
+        let delay = (self.policy.rebuild_delay).max(max_downtime.unwrap_or_default());
+        Some(delay.saturating_sub(self.get_downtime(node_id)?))
     }
 
     /// Whether the rebuild of `shard` must copy a replica.
