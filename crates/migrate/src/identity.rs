@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::{collection::RemoteCollection, marker::Marker, schema::list_entries};
+use crate::{aliases::Aliases, collection::RemoteCollection, marker::Marker, schema::list_entries};
 
 pub async fn check_target_server(target: &RemoteCollection) -> Result<()> {
     let client = target.get_client();
@@ -53,13 +53,10 @@ impl Identity {
 
 async fn fetch_identity(collection: &RemoteCollection) -> Result<Identity> {
     let (client, name) = (collection.get_client(), collection.get_name());
-    let aliases: Value = client.fetch_resource(&["aliases"]).await?;
+    let aliases = Aliases::from_cluster_of(collection).await?;
     let cluster: Value = client.fetch_resource(&["cluster"]).await?;
-    let resolved_name = (aliases["aliases"].as_array().into_iter().flatten())
-        .find(|alias| alias["alias_name"] == name)
-        .and_then(|alias| alias["collection_name"].as_str());
     Ok(Identity {
-        collection_name: resolved_name.unwrap_or(name).to_owned(),
+        collection_name: aliases.resolve_name(name).to_owned(),
         marker: Marker::from_info(&collection.fetch_info().await?),
         peers: list_entries(&cluster["peers"])
             .map(|(id, peer)| (id.to_owned(), peer["uri"].clone()))

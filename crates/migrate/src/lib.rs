@@ -5,6 +5,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
+mod aliases;
 mod collection;
 mod comparison;
 mod compatibility;

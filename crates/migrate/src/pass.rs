@@ -1,4 +1,4 @@
-//! The steps of one pass: the collection, its payload indexes, and its points.
+//! The steps of one pass: the collection, its payload indexes, its points and its aliases.
 
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
@@ -212,6 +212,10 @@ impl Migration {
             };
             writes.await.inspect_err(|_| self.report_remaining_lock())?
         };
+        // No application may reach an incomplete copy through an alias.
+        if options.is_read_only() || summary.check_completeness().is_ok() {
+            summary.missing_alias_count = self.synchronize_aliases().await?;
+        }
         summary.source_point_count = source.count_points().await?;
         if let Some(target) = &synchronizer.target {
             summary.target_point_count = target.count_points(Consistency::One).await?;

@@ -14,6 +14,8 @@ pub struct Summary {
     /// The points that the source lacks.
     pub extra_point_count: u64,
     pub changed_index_count: u64,
+    #[serde(default)]
+    pub missing_alias_count: u64,
     pub source_point_count: u64,
     pub target_point_count: u64,
     /// The points in which the replicas of the source differ.
@@ -53,7 +55,7 @@ impl Summary {
 
     pub fn has_differences(&self) -> bool {
         self.missing_point_count + self.changed_point_count + self.extra_point_count > 0
-            || self.changed_index_count > 0
+            || self.changed_index_count + self.missing_alias_count > 0
             || self.source_point_count != self.target_point_count
     }
 
@@ -110,12 +112,14 @@ impl Summary {
         format!(
             "Points in the target: {} equal, {} missing, {} changed, {} extra\n\
              Payload indexes that differed: {}\n\
+             Aliases that were missing: {}\n\
              Points now: {} in the source, {} in the target\n{conclusion}",
             self.equal_point_count,
             self.missing_point_count,
             self.changed_point_count,
             self.extra_point_count,
             self.changed_index_count,
+            self.missing_alias_count,
             self.source_point_count,
             self.target_point_count,
         )

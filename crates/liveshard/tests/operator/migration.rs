@@ -1,5 +1,6 @@
 //! The source is a collection of the same liveshard cluster, or in the submodules a mock of Qdrant.
 
+mod aliases;
 mod filters;
 mod foreign_writes;
 mod identities;
