@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 
 use crate::admin::{AdminClient, POLL_INTERVAL};
-use crate::catalog::INDEXED_FIELDS;
+use crate::catalog::{INDEXED_FIELDS, SPARSE_VECTOR_NAME};
 use crate::checker::{Violations, check_retrieval};
 use crate::options::{CollectionOptions, TrafficOptions};
 use crate::workload::Workload;
@@ -115,6 +115,10 @@ pub async fn create_collection(
             json!(collection.replication_factor),
         ),
     ]);
+    if collection.is_hybrid {
+        let params = json!({ SPARSE_VECTOR_NAME: { "modifier": "idf" } });
+        config.insert("sparse_vectors".into(), params);
+    }
     if traffic.is_strongly_consistent {
         config.insert(
             "write_consistency_factor".into(),

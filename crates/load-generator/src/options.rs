@@ -21,6 +21,9 @@ pub struct CollectionOptions {
     /// Use the data set's short and misspelled queries, and categories that correlate with the vectors
     #[arg(long = "shop-queries", requires = "dataset_directory")]
     pub has_shop_queries: bool,
+    /// Give each point a sparse vector too, and fuse a dense and a sparse prefetch in about half of the searches
+    #[arg(long = "hybrid")]
+    pub is_hybrid: bool,
     /// Number of points to load
     #[arg(long = "points", default_value = "1000000")]
     pub point_count: NonZeroUsize,

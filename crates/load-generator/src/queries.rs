@@ -39,6 +39,11 @@ pub struct FilteredQuery {
 }
 
 impl FilteredQuery {
+    /// The best hit of the sparse prefetch of a hybrid search. The dense prefetch rarely has it.
+    pub fn get_sparse_target_id(&self) -> Option<u64> {
+        self.neighbors.last().map(|neighbor| neighbor.id)
+    }
+
     fn add_block(&mut self, first_id: u64, scores: &[f32], products: &[Product], capacity: usize) {
         let get_threshold = |neighbors: &[Neighbor]| {
             neighbors
@@ -62,6 +67,7 @@ impl FilteredQuery {
 /// Each query vector with one filter of each kind.
 pub struct QuerySet {
     neighbor_count: usize,
+    has_hybrid_queries: bool,
     vectors: Array2<f32>,
     /// Indexed by row, then by `FilterKind`.
     queries: Vec<Vec<FilteredQuery>>,
@@ -95,6 +101,7 @@ impl QuerySet {
         let kinds = FilterKind::value_variants();
         Ok(Self {
             neighbor_count: LARGE_LIMIT.max(limit * NEIGHBORS_PER_RESULT),
+            has_hybrid_queries: catalog.is_hybrid,
             vectors: catalog.load_queries(purpose, row_count)?,
             queries: (0..row_count)
                 .map(|_| kinds.iter().map(&mut create_query).collect())
@@ -149,6 +156,10 @@ impl QuerySet {
 
     pub fn get_query(&self, key: QueryKey) -> &FilteredQuery {
         &self.queries[key.row][key.filter_kind as usize]
+    }
+
+    pub fn is_hybrid(&self, key: QueryKey) -> bool {
+        self.has_hybrid_queries && key.row % 2 == 1
     }
 
     /// Returns the nearest neighbor of each query in row order, without duplicates.

@@ -4,16 +4,18 @@ use std::ops::Range;
 
 use qdrant_client::qdrant::point_id::PointIdOptions;
 use qdrant_client::qdrant::{
-    DeletePoints, GetPoints, PointId, PointStruct, PointsOperationResponse,
-    QuantizationSearchParams, QueryPoints, QueryResponse, ReadConsistency, ReadConsistencyType,
-    SearchParams, SetPayloadPoints, UpdateStatus, UpsertPoints, WriteOrdering, WriteOrderingType,
-    read_consistency,
+    DeletePoints, Fusion, GetPoints, NamedVectors, PointId, PointStruct, PointsOperationResponse,
+    PrefetchQuery, QuantizationSearchParams, QueryPoints, QueryResponse, ReadConsistency,
+    ReadConsistencyType, SearchParams, SetPayloadPoints, UpdateStatus, UpsertPoints, VectorInput,
+    Vectors, WriteOrdering, WriteOrderingType, read_consistency,
 };
 use serde::Serialize;
 use tonic::{Response, Status};
 
 use crate::COLLECTION_NAME;
-use crate::catalog::{Catalog, Product};
+use crate::catalog::{
+    Catalog, Product, SPARSE_VECTOR_NAME, generate_point_terms, generate_query_terms,
+};
 use crate::options::TrafficOptions;
 use crate::queries::{QueryKey, QuerySet};
 
@@ -62,7 +64,7 @@ impl RequestBuilder {
         key: QueryKey,
         effort: SearchEffort,
     ) -> QueryPoints {
-        QueryPoints {
+        let search = QueryPoints {
             collection_name: self.collection_name.into(),
             query: Some(queries.get_vector(key.row).to_vec().into()),
             filter: queries.get_query(key).filter.to_grpc_filter(),
@@ -80,6 +82,10 @@ impl RequestBuilder {
             with_payload: Some(true.into()),
             read_consistency: self.read_consistency,
             ..QueryPoints::default()
+        };
+        match queries.is_hybrid(key) {
+            true => add_sparse_prefetch(search, queries, key),
+            false => search,
         }
     }
 
@@ -97,7 +103,7 @@ impl RequestBuilder {
     pub fn build_upsert(&self, catalog: &Catalog, ids: Range<u64>, version: u32) -> UpsertPoints {
         let build_point = |id: u64| PointStruct {
             id: Some(id.into()),
-            vectors: Some(catalog.generate_vector(id, version).to_vec().into()),
+            vectors: Some(build_vectors(catalog, id, version)),
             payload: Product::new(id, version).to_payload(),
         };
         UpsertPoints {
@@ -128,6 +134,37 @@ impl RequestBuilder {
             ordering: self.ordering,
             ..DeletePoints::default()
         }
+    }
+}
+
+/// Returns the reciprocal rank fusion of `search` and a sparse search with the same filter.
+fn add_sparse_prefetch(mut search: QueryPoints, queries: &QuerySet, key: QueryKey) -> QueryPoints {
+    let terms = generate_query_terms(key.row, queries.get_query(key).get_sparse_target_id());
+    let sparse_prefetch = PrefetchQuery {
+        query: Some(VectorInput::new_sparse(terms.indices, terms.values).into()),
+        using: Some(SPARSE_VECTOR_NAME.into()),
+        filter: search.filter.clone(),
+        limit: search.limit.map(|limit| 2 * limit),
+        ..PrefetchQuery::default()
+    };
+    let dense_prefetch = PrefetchQuery {
+        query: search.query.replace(Fusion::Rrf.into()),
+        params: search.params.take(),
+        filter: search.filter.take(),
+        limit: sparse_prefetch.limit,
+        ..PrefetchQuery::default()
+    };
+    search.prefetch = vec![dense_prefetch, sparse_prefetch];
+    search
+}
+
+fn build_vectors(catalog: &Catalog, id: u64, version: u32) -> Vectors {
+    let dense_vector = catalog.generate_vector(id, version).to_vec();
+    match catalog.is_hybrid {
+        true => (NamedVectors::default().add_vector("", dense_vector))
+            .add_vector(SPARSE_VECTOR_NAME, generate_point_terms(id, version))
+            .into(),
+        false => dense_vector.into(),
     }
 }
 

@@ -148,10 +148,12 @@ pub async fn prepare_workload(
 
 pub fn open_catalog(collection: &CollectionOptions) -> Result<Catalog> {
     let point_count = collection.point_count.get();
-    Ok(match &collection.dataset_directory {
+    let mut catalog = match &collection.dataset_directory {
         Some(directory) => {
             Catalog::from_dataset(directory, point_count, collection.has_shop_queries)?
         }
         None => Catalog::from_seed(collection.seed, point_count, collection.dimension.get()),
-    })
+    };
+    catalog.is_hybrid = collection.is_hybrid;
+    Ok(catalog)
 }

@@ -5,6 +5,7 @@ mod categories;
 mod fbin;
 mod product;
 mod synthetic;
+mod terms;
 
 use std::path::{Path, PathBuf};
 
@@ -18,6 +19,7 @@ use self::categories::assign_rows_by_category;
 use self::fbin::VectorFile;
 pub use self::product::{FilterKind, INDEXED_FIELDS, Product, ProductFilter};
 use self::synthetic::SyntheticModel;
+pub use self::terms::{SPARSE_VECTOR_NAME, generate_point_terms, generate_query_terms};
 
 /// The length of the change that an upsert makes to a unit vector. It changes scores by far more
 /// than the checker's tolerance, and keeps the point in its neighborhood.
@@ -34,6 +36,7 @@ pub enum Stream {
     ReportingQueries,
     Filters,
     Requests,
+    Terms,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +59,8 @@ enum VectorSource {
 pub struct Catalog {
     pub point_count: u64,
     pub dimension: usize,
+    /// Whether each point also has the vector of `generate_point_terms`.
+    pub is_hybrid: bool,
     source: VectorSource,
 }
 
@@ -72,6 +77,7 @@ impl Catalog {
         Ok(Self {
             point_count: point_count as u64,
             dimension: points.dimension,
+            is_hybrid: false,
             source: VectorSource::Real {
                 directory: directory.to_owned(),
                 points,
@@ -85,6 +91,7 @@ impl Catalog {
         Self {
             point_count: point_count as u64,
             dimension,
+            is_hybrid: false,
             source,
         }
     }

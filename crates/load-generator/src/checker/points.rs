@@ -8,7 +8,7 @@ use qdrant_client::qdrant::RetrievedPoint;
 use qdrant_client::qdrant::vector_output::Vector;
 
 use super::violations::{ViolationKind, Violations};
-use crate::catalog::{Catalog, Product};
+use crate::catalog::{Catalog, Product, SPARSE_VECTOR_NAME, generate_point_terms};
 use crate::ledger::{Ledger, PointState};
 use crate::requests::parse_point_id;
 
@@ -105,15 +105,15 @@ impl<'a> PointChecker<'a> {
             return;
         };
         let expected = self.catalog.generate_vector(id, state.vector_version);
-        let actual = match point
-            .vectors
-            .as_ref()
-            .and_then(|vectors| vectors.get_vector())
-        {
+        let find_vector = |name| point.vectors.as_ref()?.get_vector_by_name(name);
+        let expected_terms = (self.catalog.is_hybrid)
+            .then(|| Vector::Sparse(generate_point_terms(id, state.vector_version)));
+        let actual = match find_vector("") {
             Some(Vector::Dense(dense)) => dense.data,
             _ => Vec::new(),
         };
         let is_equal = actual.len() == expected.len()
+            && find_vector(SPARSE_VECTOR_NAME) == expected_terms
             && actual
                 .iter()
                 .zip(&expected)

@@ -17,6 +17,9 @@ use crate::ledger::Ledger;
 use crate::queries::{QueryKey, QuerySet};
 use crate::requests::Hit;
 
+/// What the first hit of a prefetch adds to its score under reciprocal rank fusion.
+const FIRST_RANK_SCORE: f32 = 0.5;
+
 pub struct SearchAnswer {
     pub key: QueryKey,
     /// From before the request was sent until after the response arrived.
@@ -74,7 +77,7 @@ pub fn check_searches(
             answers.iter().for_each(|answer| checker.check_hits(answer));
             let recalls = answers
                 .iter()
-                .map(|answer| (answer.key, checker.check_coverage(answer)))
+                .filter_map(|answer| Some((answer.key, checker.check_coverage(answer)?)))
                 .collect_vec();
             (recalls, checker.points.violations)
         })
@@ -134,6 +137,9 @@ impl SearchChecker<'_> {
             {
                 self.add_violation(ViolationKind::FilterMismatch, answer, format!("{hit:?}"));
             }
+            if self.queries.is_hybrid(answer.key) {
+                continue;
+            }
             let score = self.compute_score(answer.key.row, hit.id, state.vector_version);
             if !is_approximately_equal(hit.score, score) {
                 self.add_violation(
@@ -145,8 +151,8 @@ impl SearchChecker<'_> {
         }
     }
 
-    /// Checks that the answer is not short, and returns its recall.
-    fn check_coverage(&mut self, answer: &SearchAnswer) -> f64 {
+    /// Checks that the answer is not short, and returns its recall unless it is hybrid.
+    fn check_coverage(&mut self, answer: &SearchAnswer) -> Option<f64> {
         let omitted_scores = self.list_omitted_scores(answer);
         let hit_count = answer.hits.len();
         let expected_count = answer.key.limit.min(hit_count + omitted_scores.len());
@@ -157,16 +163,41 @@ impl SearchChecker<'_> {
                 format!("{hit_count} results, expected {expected_count}"),
             );
         }
+        if self.queries.is_hybrid(answer.key) {
+            self.check_sparse_target(answer);
+            return None;
+        }
         let correct_hits = answer.hits.iter().enumerate().filter(|(rank, hit)| {
             let better_scores = omitted_scores
                 .iter()
                 .filter(|&&score| score > hit.score + ROUNDING_TOLERANCE);
             rank + better_scores.count() < expected_count
         });
-        if expected_count == 0 {
-            1.0
-        } else {
-            correct_hits.count() as f64 / expected_count as f64
+        Some(match expected_count {
+            0 => 1.0,
+            _ => correct_hits.count() as f64 / expected_count as f64,
+        })
+    }
+
+    /// Checks that a hybrid search has given the best sparse hit at least the score of a first rank.
+    fn check_sparse_target(&mut self, answer: &SearchAnswer) {
+        let query = self.queries.get_query(answer.key);
+        let Some(id) = query.get_sparse_target_id() else {
+            return;
+        };
+        let states = self.points.ledger.list_allowed_states(id, &answer.interval);
+        let is_match = (states.iter()).all(|state| {
+            !state.is_deleted && query.filter.is_match(&Product::new(id, state.version))
+        });
+        // Other hits can displace it only with such scores too.
+        let hit =
+            (answer.hits.iter().find(|hit| hit.id == id)).or(answer.hits.get(answer.key.limit - 1));
+        if is_match && hit.is_none_or(|hit| hit.score < FIRST_RANK_SCORE) {
+            let detail = format!(
+                "expected point {id} with a score of at least {FIRST_RANK_SCORE}: {:?}",
+                answer.hits
+            );
+            self.add_violation(ViolationKind::WrongScore, answer, detail);
         }
     }
 

@@ -216,3 +216,29 @@ fn detects_a_lost_or_partly_applied_upsert() {
     assert_eq!(fixture.check_stored_versions(Some((0, 0))), [StaleVersion]);
     assert_eq!(fixture.check_stored_versions(None), [LostPoint]);
 }
+
+#[test]
+fn hybrid_answer_needs_the_best_sparse_hit() {
+    let mut catalog = Catalog::from_seed(1, 1_000, 32);
+    catalog.is_hybrid = true;
+    let queries = QuerySet::new(&catalog, QueryPurpose::Reporting, 2, 10).unwrap();
+    let key = QueryKey { row: 1, ..KEY };
+    let neighbors = &queries.get_query(key).neighbors;
+    let list_violations = |first_index: usize| {
+        let hits = (2..).zip([&neighbors[first_index]].into_iter().chain(&neighbors[..9]));
+        let hits = hits.map(|(divisor, neighbor)| Hit {
+            id: neighbor.id,
+            score: 1.0 / divisor as f32,
+            version: Some(0),
+        });
+        let answer = SearchAnswer {
+            key,
+            interval: Instant::now()..Instant::now(),
+            hits: hits.collect(),
+        };
+        let (_, violations) = check_searches(&catalog, &Ledger::default(), &queries, &[&answer]);
+        Vec::from_iter(violations.0.into_keys())
+    };
+    assert_eq!(list_violations(neighbors.len() - 1), []);
+    assert_eq!(list_violations(neighbors.len() - 2), [WrongScore]);
+}
