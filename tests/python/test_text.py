@@ -57,6 +57,22 @@ def test_index_options_select_the_matches(
         assert find_ids(client, name, "title", models.MatchText(text=text)) == ids, text
 
 
+@pytest.mark.parametrize("tokenizer", ["word", "prefix"])
+def test_phrase_matching_changes_no_result(client: QdrantClient, name: str, tokenizer: str) -> None:
+    client.create_collection(name, {}, shard_number=2)
+    titles = ["red wool hat", "wool red hat", ["red", "wool hat"], "red wool, wool hat"]
+    upsert_values(client, name, "title", dict(enumerate(titles)))
+    expected_ids = {"hat": [0, 1, 2, 3], "Red wool": [0, 3], "red wool hat": [0], "wool ha": []}
+    if tokenizer == "prefix":
+        expected_ids["wool ha"] = [0, 2, 3]
+    for has_pairs in [True, False]:
+        params = models.TextIndexParams(type="text", tokenizer=tokenizer, phrase_matching=has_pairs)
+        client.create_payload_index(name, "title", params)
+        wait_until(lambda: client.get_collection(name).status == "green")
+        for phrase, ids in expected_ids.items():
+            assert find_ids(client, name, "title", models.MatchPhrase(phrase=phrase)) == ids, phrase
+
+
 def compute_bm25(documents: dict[int, list[str]], query: str, k: float, b: float) -> dict:
     lengths = [len(tokens) for tokens in documents.values() if tokens]
     mean_length = sum(lengths) / len(lengths)

@@ -199,7 +199,7 @@ impl FieldSchema {
         }
     }
 
-    /// Release 0.3.0 accepts `prefix` and builds a keyword index, which continues during an upgrade.
+    /// Release 0.3.0 accepts `prefix` and `phrase_matching` and builds a plain index, which continues during an upgrade.
     pub fn adapt_to_version(&mut self, cluster_version: ClusterVersion) {
         if cluster_version < ClusterVersion::V4 {
             self.field_type = self.field_type.to_base_type();
@@ -226,6 +226,16 @@ impl FieldType {
     pub fn to_base_type(&self) -> Self {
         match self {
             Self::PrefixKeyword => Self::Keyword,
+            Self::Text(params) if params.has_token_pairs() => {
+                let analysis = (params.analysis.as_deref()).map(|analysis| TextAnalysis {
+                    has_token_pairs: false,
+                    ..analysis.clone()
+                });
+                Self::Text(TextParams {
+                    analysis: analysis.and_then(TextAnalysis::into_option),
+                    ..params.clone()
+                })
+            }
             other => other.clone(),
         }
     }

@@ -2,7 +2,11 @@
 //!
 //! Stored indexes, vectors and logged filters depend on the tokens, so they must never change.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
+use std::{
+    borrow::Cow,
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
 
 use charabia::{Script, Segment, normalizer::NormalizerOption};
 use qdrant_rust_stemmers::Stemmer;
@@ -26,9 +30,17 @@ pub struct TextAnalysis {
     pub custom_stop_words: BTreeSet<String>,
     /// Whether the index has the frequencies and lengths that a text query needs.
     pub is_scored: bool,
+    /// Whether the index has a term for each pair of adjacent tokens. Never with `Tokenizer::Prefix`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_token_pairs: bool,
 }
 
 impl TextAnalysis {
+    /// Returns the value for `TextParams::analysis`.
+    pub fn into_option(self) -> Option<Arc<Self>> {
+        (self != Self::default()).then(|| Arc::new(self))
+    }
+
     /// `lowercase` is that of the `TextParams`.
     pub fn add_stop_words<'a>(
         &mut self,

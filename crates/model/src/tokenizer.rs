@@ -54,6 +54,10 @@ impl TextParams {
         (self.analysis.as_ref()).is_some_and(|analysis| analysis.is_scored)
     }
 
+    pub fn has_token_pairs(&self) -> bool {
+        (self.analysis.as_ref()).is_some_and(|analysis| analysis.has_token_pairs)
+    }
+
     /// Whether consecutive words of `document` have the tokens of `phrase`.
     /// Memory is bounded by `phrase` and the longest word, not by the length of `document`.
     pub(crate) fn compile_phrase(&self, phrase: &str, mode: TextMode) -> impl Fn(&str) -> bool {
@@ -79,7 +83,8 @@ impl TextParams {
         }
     }
 
-    fn iterate_longest_tokens<'a>(&self, text: &'a str) -> impl Iterator<Item = Cow<'a, str>> {
+    /// Returns the tokens that a phrase is compared with, in order.
+    pub fn iterate_longest_tokens<'a>(&self, text: &'a str) -> impl Iterator<Item = Cow<'a, str>> {
         let words = self.iterate_words(text, self.get_max_word_length(), true);
         words.filter_map(|word| self.find_longest_token(word))
     }

@@ -15,6 +15,7 @@ use crate::{
     geo_keys::cover_geo_area,
     keyword_prefixes::iterate_indexed_prefixes,
     pair_tree::KeyRange,
+    phrases::compile_phrase,
     row_test::{FieldFlag, RowTest},
 };
 
@@ -144,6 +145,9 @@ pub(crate) fn compile_predicate(
             },
             FieldType::Text(index_params),
         ) if params == index_params => {
+            if *mode == TextMode::Phrase && params.has_token_pairs() {
+                return compile_phrase(params, text, |term| has_term(vec![term]));
+            }
             let tokens = params.tokenize_query(text);
             let operands = tokens
                 .iter()

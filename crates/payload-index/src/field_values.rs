@@ -179,10 +179,20 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
             return;
         }
         if let (FieldType::Text(params), Value::String(text)) = (field_type, element) {
-            params.visit_document_tokens(text, |token| match params.is_scored() {
-                _ if self.values.is_outdated() => {}
-                true => self.count_token(Term::from_string(token)),
-                false => self.add_term(Term::from_string(token)),
+            let mut previous_term = None;
+            params.visit_document_tokens(text, |token| {
+                if self.values.is_outdated() {
+                    return;
+                }
+                let term = Term::from_string(token);
+                if params.has_token_pairs() {
+                    let pair = previous_term.replace(term).map(|first| (first, term));
+                    self.values.terms.extend(pair.map(Term::from_token_pair));
+                }
+                match params.is_scored() {
+                    true => self.count_token(term),
+                    false => self.add_term(term),
+                }
             });
         } else if let Some(term) = encode_value(field_type, element) {
             if !has_same_v1_term(field_type, element, term) {
@@ -203,11 +213,12 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
         if self.frequencies.len() >= self.deduplication_threshold {
             self.deduplication_threshold *= 2;
             // An entry of the map takes as much memory as three terms.
-            if !(self.can_hold_terms)(4 * self.frequencies.len()) {
+            if !(self.can_hold_terms)(self.values.terms.len() + 4 * self.frequencies.len()) {
                 self.frequencies.clear();
                 self.values.defer_terms();
             }
         }
+        self.limit_terms();
     }
 
     /// Converts `frequencies` to the terms that `text_scoring` describes.
@@ -228,6 +239,10 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
 
     fn add_term(&mut self, term: Term) {
         self.values.terms.push(term);
+        self.limit_terms();
+    }
+
+    fn limit_terms(&mut self) {
         if self.values.terms.len() >= self.deduplication_threshold {
             self.deduplicate_terms();
         }
@@ -238,7 +253,8 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
         terms.sort_unstable();
         terms.dedup();
         self.deduplication_threshold = self.deduplication_threshold.max(2 * terms.len());
-        if !(self.can_hold_terms)(terms.len()) {
+        if !(self.can_hold_terms)(terms.len() + 4 * self.frequencies.len()) {
+            self.frequencies.clear();
             self.values.defer_terms();
         }
     }

@@ -21,6 +21,7 @@ mod filter_size;
 mod geo_keys;
 mod keyword_prefixes;
 mod pair_tree;
+mod phrases;
 mod possible_rows;
 mod row_test;
 mod text_scoring;

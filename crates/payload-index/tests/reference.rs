@@ -247,16 +247,23 @@ fn generate_text_params() -> impl Strategy<Value = TextParams> {
         is_scored: true,
         ..Default::default()
     };
-    let analyses = select(vec![None, None, Some(analysis.into())]);
-    (select(&[Tokenizer::Word, Tokenizer::Prefix][..]), analyses).prop_map(
-        |(tokenizer, analysis)| TextParams {
+    let analyses = select(vec![Default::default(), Default::default(), analysis]);
+    (
+        select(&[Tokenizer::Word, Tokenizer::Prefix][..]),
+        analyses,
+        any::<bool>(),
+    )
+        .prop_map(|(tokenizer, analysis, has_token_pairs)| TextParams {
             tokenizer,
             lowercase: true,
             min_token_length: Some(2),
             max_token_length: None,
-            analysis,
-        },
-    )
+            analysis: TextAnalysis {
+                has_token_pairs: has_token_pairs && tokenizer != Tokenizer::Prefix,
+                ..analysis
+            }
+            .into_option(),
+        })
 }
 
 fn generate_schema() -> impl Strategy<Value = BTreeMap<JsonPath, FieldType>> {
@@ -713,5 +720,39 @@ fn columns_decide_most_rows_of_a_field_with_more_keys_than_codes() {
             decided_count * 10 > match_count * 9,
             "{decided_count} of {match_count}"
         );
+    }
+}
+
+proptest! {
+    #[test]
+    fn token_pairs_decide_phrases_of_up_to_two_tokens(
+        documents in vec(vec("([abcX] ){0,12}", 0..3), 30),
+        phrases in vec("([abcX] ){0,11}", 20),
+        is_scored: bool,
+    ) {
+        let analysis = TextAnalysis {
+            custom_stop_words: ["x".to_owned()].into(),
+            is_scored,
+            has_token_pairs: true,
+            ..Default::default()
+        };
+        let params = TextParams {
+            tokenizer: Tokenizer::Word,
+            lowercase: true,
+            min_token_length: None,
+            max_token_length: None,
+            analysis: analysis.into_option(),
+        };
+        let mut shard = Shard::new([("title".parse().unwrap(), FieldType::Text(params.clone()))]);
+        for (row, strings) in (0..).zip(&documents) {
+            shard.set_payload(row, json!({"title": strings}).as_object().cloned());
+        }
+        for text in phrases.into_iter().chain(documents.concat()) {
+            let is_decided = params.iterate_longest_tokens(&text).count() <= 2;
+            let predicate = Predicate::MatchText { text, params: Some(params.clone()), mode: TextMode::Phrase };
+            let filter = create_condition("title", predicate).into();
+            let matches = shard.check_filter(&filter, &shard.compile_filter(&filter));
+            assert!(!is_decided || matches.unverified_rows.is_empty(), "{filter:?}");
+        }
     }
 }

@@ -1,8 +1,6 @@
 //! Payload index schemas. `FieldSchema::tuning` holds the JSON form of the index parameters, or an
 //! empty object if the client gave only a type.
 
-use std::sync::Arc;
-
 use liveshard_model::{
     Error, FieldSchema, FieldType, JsonPath, Language, Result, Service, TextAnalysis, TextParams,
     Tokenizer, TuningParams,
@@ -267,6 +265,8 @@ fn convert_text_params(params: proto::TextIndexParams) -> Result<TextParams> {
         is_multilingual: params.tokenizer() == proto::TokenizerType::Multilingual,
         folds_to_ascii: params.ascii_folding == Some(true),
         is_scored: params.scoring.is_some(),
+        has_token_pairs: params.phrase_matching()
+            && params.tokenizer() != proto::TokenizerType::Prefix,
         ..Default::default()
     };
     if let Some(StemmingParams::Snowball(stemmer)) =
@@ -296,7 +296,7 @@ fn convert_text_params(params: proto::TextIndexParams) -> Result<TextParams> {
         lowercase,
         min_token_length: params.min_token_len.map(|length| length as usize),
         max_token_length: params.max_token_len.map(|length| length as usize),
-        analysis: (analysis != TextAnalysis::default()).then(|| Arc::new(analysis)),
+        analysis: analysis.into_option(),
     })
 }
 
