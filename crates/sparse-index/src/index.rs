@@ -1,6 +1,6 @@
 //! The segments of one column, and the vectors that have been removed from them.
 
-use std::{ops::Range, sync::Arc};
+use std::{cell::LazyCell, ops::Range, sync::Arc};
 
 use liveshard_rows::{Bitset, Row, RowSet};
 
@@ -52,18 +52,19 @@ impl Part {
 
     fn count_frequencies(&self, indexes: &[u32], corpus: Option<&Bitset>, frequencies: &mut [u64]) {
         let postings = &self.segment.postings;
-        let removed_ordinals = Bitset::from_row_set(&self.removed_ordinals);
-        let removed_list = Vec::from_iter(self.removed_ordinals.iter());
-        for (&index, frequency) in indexes.iter().zip(frequencies) {
-            let list = &postings.ordinals[self.segment.find_list(index)];
+        let removed_ordinals = LazyCell::new(|| Bitset::from_row_set(&self.removed_ordinals));
+        let removed_list = LazyCell::new(|| Vec::from_iter(self.removed_ordinals.iter()));
+        for (list, frequency) in self.segment.find_lists(indexes).zip(frequencies) {
+            let list = &postings.ordinals[list];
             let live_ordinals =
                 (list.iter()).filter(|&&ordinal| !removed_ordinals.contains(ordinal));
             *frequency += match corpus {
                 Some(corpus) => live_ordinals
                     .filter(|&&ordinal| corpus.contains(postings.rows[ordinal as usize]))
                     .count(),
+                None if self.removed_ordinals.is_empty() => list.len(),
                 // A lookup costs about as much as 16 tests of a bit.
-                None if 16 * removed_list.len() > list.len() => live_ordinals.count(),
+                None if 16 * self.removed_ordinals.len() > list.len() => live_ordinals.count(),
                 None => list.len() - iterate_common_positions(&removed_list, list).count(),
             } as u64;
         }
@@ -100,8 +101,7 @@ impl SparseIndex {
 
     /// Returns the total length of the lists of `indexes`, which bounds the work of a search.
     pub fn count_postings(&self, indexes: &[u32]) -> usize {
-        let lists = (self.parts.iter())
-            .flat_map(|part| indexes.iter().map(|&index| part.segment.find_list(index)));
+        let lists = (self.parts.iter()).flat_map(|part| part.segment.find_lists(indexes));
         lists.map(|list| list.len()).sum()
     }
 

@@ -4,6 +4,7 @@
 //! search skips the postings that their block maxima rule out, and gives every other vector the
 //! score of [`compute_score`]. See `journal/decisions/sparse-vectors.md`.
 
+mod directory;
 mod index;
 mod score;
 mod search;

@@ -2,16 +2,19 @@
 //!
 //! In a window, the optional terms are those whose bounds together stay below the minimum score. Only
 //! the vectors in the lists of the other terms are candidates. If there is no other term, the window is skipped.
+//! A window with few postings needs no bounds: its lists are added, and then read again for the sums.
 
-use std::ops::Range;
+use std::{cell::Cell, mem, ops::Range};
 
 use liveshard_model::SparseVector;
-use liveshard_rows::{Row, run_vectorized};
+use liveshard_rows::{Row, prefetch_address, run_vectorized};
 
 use crate::{Part, Segment, SparseIndex, iterate_common_positions, score::multiply_values};
 
 /// The scores of one window fit in the L1 cache.
-const WINDOW_LEN: usize = 4_096;
+const WINDOW_LEN: usize = 8_192;
+/// Up to this many postings, reading them twice costs less than scanning and clearing all scores.
+const MAX_SPARSE_POSTING_COUNT: usize = WINDOW_LEN / 8;
 /// Marks a vector that shares no index with the query. No sum of products has these bits.
 const NO_SCORE: f32 = -0.0;
 /// Finding one candidate in a list costs about as much as adding this many postings.
@@ -35,11 +38,19 @@ struct Term {
     bound: f32,
 }
 
+/// Indexed by the ordinal modulo `WINDOW_LEN`. All are `NO_SCORE` between windows.
+type Scores = [f32; WINDOW_LEN];
+
+thread_local! {
+    /// Filling new scores would take longer than the search of a small shard.
+    static SPARE_SCORES: Cell<Option<Box<Scores>>> = const { Cell::new(None) };
+}
+
 struct Window<'a> {
+    part: &'a Part,
     segment: &'a Segment,
     first_ordinal: u32,
-    /// Indexed by the ordinal modulo `WINDOW_LEN`.
-    scores: [f32; WINDOW_LEN],
+    scores: &'a mut Scores,
     /// Ascending ordinals.
     candidates: Vec<u32>,
 }
@@ -47,49 +58,44 @@ struct Window<'a> {
 impl SparseIndex {
     /// Passes `collector` every live vector that shares an index with `query` and reaches its minimum score.
     pub fn search_vectors(&self, query: SparseVector, collector: &mut impl Collector) {
+        let mut scores = (SPARE_SCORES.take()).unwrap_or_else(|| Box::new([NO_SCORE; WINDOW_LEN]));
+        let mut terms = Vec::with_capacity(query.indexes.len());
         for part in self.parts.iter().rev() {
-            search_part(part, query, collector);
+            let segment = part.get_segment();
+            for (list, &query_value) in segment.find_lists(query.indexes).zip(query.values) {
+                if !list.is_empty() {
+                    prefetch_address(&raw const segment.postings.ordinals[list.start]);
+                    prefetch_address(&raw const segment.postings.values[list.start]);
+                    terms.push(Term {
+                        query_value,
+                        window: list.start..list.start,
+                        list_end: list.end,
+                        bound: 0.0,
+                    });
+                }
+            }
+            let mut window = Window {
+                part,
+                segment,
+                first_ordinal: 0,
+                scores: &mut scores,
+                candidates: Vec::new(),
+            };
+            run_vectorized(
+                #[inline(always)]
+                || {
+                    while window.advance_terms(&mut terms) {
+                        window.collect_hits(&mut terms, collector);
+                    }
+                },
+            );
         }
+        SPARE_SCORES.set(Some(scores));
     }
 }
 
-fn search_part(part: &Part, query: SparseVector, collector: &mut impl Collector) {
-    let segment = part.get_segment();
-    let mut terms = Vec::from_iter(query.iterate_elements().map(|(index, query_value)| {
-        let list = segment.find_list(index);
-        Term {
-            query_value,
-            window: list.start..list.start,
-            list_end: list.end,
-            bound: 0.0,
-        }
-    }));
-    let mut window = Window {
-        segment,
-        first_ordinal: 0,
-        scores: [NO_SCORE; WINDOW_LEN],
-        candidates: Vec::new(),
-    };
-    run_vectorized(
-        #[inline(always)]
-        || {
-            while window.advance_terms(&mut terms) {
-                window.score_candidates(&terms, collector.get_min_score());
-                for &ordinal in &window.candidates {
-                    let score = window.scores[ordinal as usize % WINDOW_LEN];
-                    if score >= collector.get_min_score()
-                        && !part.removed_ordinals.contains(ordinal)
-                    {
-                        collector.add_hit(segment.get_rows()[ordinal as usize], score);
-                    }
-                }
-            }
-        },
-    );
-}
-
 impl Window<'_> {
-    /// Moves to the next window that has a posting. Returns false if there is none.
+    /// Moves to the next window that has a posting. Returns false, with `terms` empty, if there is none.
     #[inline(always)]
     fn advance_terms(&mut self, terms: &mut Vec<Term>) -> bool {
         let ordinals = &self.segment.postings.ordinals;
@@ -103,23 +109,55 @@ impl Window<'_> {
             let start = term.window.end;
             term.window =
                 start..start + count_lower_ordinals(&ordinals[start..term.list_end], end_ordinal);
-            term.bound =
-                term.query_value.abs() * self.segment.compute_value_bound(term.window.clone());
         }
         true
     }
 
-    /// Leaves at least the vectors that reach `min_score` in `candidates`, with their exact scores.
-    /// `terms` are in index order.
     #[inline(always)]
-    fn score_candidates(&mut self, terms: &[Term], min_score: f32) {
+    fn collect_hits(&mut self, terms: &mut [Term], collector: &mut impl Collector) {
+        let (part, mut min_score) = (self.part, collector.get_min_score());
+        let first_min_score = min_score;
+        let mut add_hit = |ordinal: u32, score: f32| {
+            if score >= min_score
+                && score.to_bits() != NO_SCORE.to_bits()
+                && !part.removed_ordinals.contains(ordinal)
+            {
+                collector.add_hit(part.segment.get_rows()[ordinal as usize], score);
+                min_score = collector.get_min_score();
+            }
+        };
+        if terms.iter().map(|term| term.window.len()).sum::<usize>() <= MAX_SPARSE_POSTING_COUNT {
+            terms.iter().for_each(|term| self.add_all_postings(term));
+            for term in terms {
+                for &ordinal in &self.segment.postings.ordinals[term.window.clone()] {
+                    let score = &mut self.scores[ordinal as usize % WINDOW_LEN];
+                    add_hit(ordinal, mem::replace(score, NO_SCORE));
+                }
+            }
+        } else if self.score_candidates(terms, first_min_score) {
+            for &ordinal in &self.candidates {
+                add_hit(ordinal, self.scores[ordinal as usize % WINDOW_LEN]);
+            }
+            self.scores.fill(NO_SCORE);
+        }
+    }
+
+    /// Leaves at least the vectors that reach `min_score` in `candidates`, with their exact scores.
+    /// `terms` are in index order. Returns false, with `scores` unchanged, if no vector can reach it.
+    #[inline(always)]
+    fn score_candidates(&mut self, terms: &mut [Term], min_score: f32) -> bool {
         self.candidates.clear();
+        for term in &mut *terms {
+            term.bound =
+                term.query_value.abs() * self.segment.compute_value_bound(term.window.clone());
+        }
+        let terms = &*terms;
         let total_bound: f32 = terms.iter().map(|term| term.bound).sum();
         // Sums in different orders differ by less than this margin.
         let margin = total_bound * (2 * terms.len() + 4) as f32 * f32::EPSILON + f32::MIN_POSITIVE;
         let min_estimate = min_score - margin;
         if total_bound < min_estimate {
-            return;
+            return false;
         }
         let mut sorted_terms = Vec::from_iter(terms.iter().filter(|term| !term.window.is_empty()));
         sorted_terms.sort_unstable_by(|left, right| left.bound.total_cmp(&right.bound));
@@ -134,12 +172,12 @@ impl Window<'_> {
         }
         let (optional_terms, essential_terms) = sorted_terms.split_at(bound_sums.len() - 1);
 
-        self.scores.fill(NO_SCORE);
         if optional_terms.is_empty() {
             for term in terms {
                 self.add_all_postings(term);
             }
-            return self.select_candidates(min_score);
+            self.select_candidates(min_score);
+            return true;
         }
         for term in essential_terms {
             self.add_all_postings(term);
@@ -156,6 +194,7 @@ impl Window<'_> {
         for term in terms {
             self.add_candidate_postings(term);
         }
+        true
     }
 
     #[inline(always)]

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use liveshard_model::SparseVector;
-use liveshard_rows::Row;
+use liveshard_rows::{Row, prefetch_address};
+
+use crate::directory::Directory;
 
 /// The number of consecutive postings with one maximum. A block may span several lists.
 const BLOCK_LEN: usize = 64;
@@ -54,6 +56,7 @@ impl Postings {
 #[derive(Debug, PartialEq)]
 pub struct Segment {
     pub(crate) postings: Postings,
+    directory: Directory,
     /// The highest magnitude of each block of values.
     block_maxima: Vec<f32>,
     /// All ordinals, in the order of their rows.
@@ -81,6 +84,7 @@ impl Segment {
                 .chunks(BLOCK_LEN)
                 .map(find_max_magnitude)
                 .collect(),
+            directory: Directory::new(&postings.indexes),
             sorted_ordinals,
             postings,
         }
@@ -160,9 +164,10 @@ impl Segment {
         self.postings.ordinals.len() + self.postings.rows.len()
     }
 
-    /// A posting, a vector and a list each take two words of 4 bytes.
+    /// A posting, a vector and a list each take two words of 4 bytes. A list has a byte in the directory.
     pub fn estimate_resident_bytes(&self) -> usize {
-        2 * size_of::<u32>() * (self.get_size() + self.postings.indexes.len())
+        let list_count = self.postings.indexes.len();
+        2 * size_of::<u32>() * (self.get_size() + list_count) + list_count
     }
 
     pub(crate) fn find_ordinal(&self, row: Row) -> Option<u32> {
@@ -171,10 +176,22 @@ impl Segment {
         Some(self.sorted_ordinals[position.ok()?])
     }
 
-    /// Returns the positions of the postings of `index`.
-    pub(crate) fn find_list(&self, index: u32) -> Range<usize> {
-        let list_position = self.postings.indexes.binary_search(&index);
-        list_position.map_or(0..0, |position| self.postings.get_list_range(position))
+    /// Returns the positions of the postings of each of `indexes`. Their cache misses overlap.
+    pub(crate) fn find_lists(&self, indexes: &[u32]) -> impl Iterator<Item = Range<usize>> {
+        let postings = &self.postings;
+        (indexes.iter()).for_each(|&index| self.directory.prefetch_bucket(index));
+        for &index in indexes {
+            let start = self.directory.find_positions(index).start;
+            prefetch_address(postings.indexes.as_ptr().wrapping_add(start));
+            prefetch_address(postings.list_ends.as_ptr().wrapping_add(start));
+        }
+        indexes.iter().map(move |index| {
+            let positions = self.directory.find_positions(*index);
+            let offset = postings.indexes[positions.clone()].binary_search(index);
+            offset.map_or(0..0, |offset| {
+                postings.get_list_range(positions.start + offset)
+            })
+        })
     }
 
     /// Returns an upper bound of the magnitudes of the values at `positions`.
