@@ -18,6 +18,9 @@ use crate::Views;
 const MAX_BATCH_BYTE_COUNT: usize = 1 << 20;
 const MAX_BATCH_ROW_COUNT: usize = 192;
 
+/// A yield can wake another thread, which costs a fifth of a batch.
+const RARE_YIELD_INTERVAL: usize = 16;
+
 /// Each thread parses one payload at a time, so the tree of a smaller one needs no reservation.
 const MIN_RESERVED_PAYLOAD_BYTES: usize = 16 << 10;
 
@@ -33,7 +36,9 @@ const PARSING_COST_NS: f64 = 5.0;
 /// batch stays reserved until the next one is taken.
 pub(crate) struct Batches<'a> {
     rows: Box<dyn Iterator<Item = Candidate> + Send + 'a>,
-    is_first: bool,
+    taken_count: usize,
+    /// An expensive request yields once per this many batches.
+    yield_interval: usize,
     parsing_memory: TemporaryMemory,
     buffer_memory: BufferMemory,
 }
@@ -42,10 +47,17 @@ impl<'a> Batches<'a> {
     pub fn new(rows: impl Iterator<Item = Candidate> + Send + 'a) -> Self {
         Self {
             rows: Box::new(rows.fuse()),
-            is_first: true,
+            taken_count: 0,
+            yield_interval: 1,
             parsing_memory: TemporaryMemory::default(),
             buffer_memory: BufferMemory::default(),
         }
+    }
+
+    /// For a caller whose work per batch costs about as much as the read.
+    pub fn with_rare_yields(mut self) -> Self {
+        self.yield_interval = RARE_YIELD_INTERVAL;
+        self
     }
 
     /// `get_byte_count` returns the size of the data that the caller reads for a row.
@@ -66,9 +78,12 @@ impl<'a> Batches<'a> {
         if batch.is_empty() {
             return None;
         }
-        if !std::mem::take(&mut self.is_first) {
+        if self.taken_count > 0
+            && (self.taken_count.is_multiple_of(self.yield_interval) || !is_request_expensive())
+        {
             tokio::task::yield_now().await;
         }
+        self.taken_count += 1;
         Some(batch)
     }
 

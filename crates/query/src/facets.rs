@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -74,11 +75,13 @@ pub async fn count_facet_values(
     field_type: FieldType,
     rules: ValueRules,
 ) -> Result<FacetCounts> {
-    let facets = count_frequent_values(runtime, views, filter, key, field_type, rules, usize::MAX);
+    let read_counts = usize::MAX..=usize::MAX;
+    let facets = count_frequent_values(runtime, views, filter, key, field_type, rules, read_counts);
     Ok(facets.await?.counts)
 }
 
-/// Like `count_facet_values`, but reads the values of only the `read_count` most frequent indexed terms.
+/// Like `count_facet_values`, but reads the values of only the most frequent indexed terms: the
+/// minimum of `read_counts`, and up to its maximum those that tie with them.
 pub async fn count_frequent_values(
     runtime: &Runtime,
     views: &Views,
@@ -86,7 +89,7 @@ pub async fn count_frequent_values(
     key: &JsonPath,
     field_type: FieldType,
     rules: ValueRules,
-    read_count: usize,
+    read_counts: RangeInclusive<usize>,
 ) -> Result<PartialFacets> {
     let selection = Selection::new(runtime, views, filter.clone()).await?;
     let mut rows = selection.find_matching_rows().await?;
@@ -95,7 +98,7 @@ pub async fn count_frequent_values(
     }));
     let (totals, _samples) = count_indexed_rows(&selection, &indexes, rules, &mut rows).await?;
     let cost_ns = totals.len() as f64 * COUNTING_COST_NS;
-    let job = move |_: &Selection| select_samples(totals, read_count);
+    let job = move |_: &Selection| select_samples(totals, read_counts);
     let (samples, term_counts) = selection.run_job(cost_ns, job).await;
 
     let uncounted_candidates = iterate_all_rows(&rows);
@@ -254,14 +257,18 @@ fn take_chunk(
     (value_count > 0).then_some((chunk, value_count))
 }
 
-/// Returns the samples of the `read_count` most frequent terms, and the counts of the others. The
+/// Returns the samples of the terms that `read_counts` selects, and the counts of the others. The
 /// terms of each list are sorted.
-fn select_samples(totals: TermTotals, read_count: usize) -> (Samples, Vec<(Term, u64)>) {
+fn select_samples(
+    totals: TermTotals,
+    read_counts: RangeInclusive<usize>,
+) -> (Samples, Vec<(Term, u64)>) {
     let ranks = totals.iter().map(|&(term, _, total)| (total, term));
-    let min_rank = find_kth_largest(ranks, read_count);
+    let min_total = find_kth_largest(ranks.clone().map(|rank| rank.0), *read_counts.start());
+    let min_rank = find_kth_largest(ranks, *read_counts.end());
     let (mut samples, mut term_counts) = (Samples::new(), Vec::new());
     for (term, candidate, total) in totals {
-        match Some((total, term)) >= min_rank {
+        match Some(total) >= min_total && Some((total, term)) >= min_rank {
             true => samples.entry(candidate).or_default().push((term, total)),
             false => term_counts.push((term, total)),
         }

@@ -82,17 +82,18 @@ pub(crate) async fn rescore_candidates(
     let mut errors = ErrorSample::default();
     let scale = ScoreScale::new(distance, &request.vector);
     let mut scored_count = 0;
-    let mut batches = Batches::new(candidates.iterate_candidates());
+    let mut batches = Batches::new(candidates.iterate_candidates()).with_rare_yields();
+    // `limit` candidates have at least this score.
+    let mut cutoff = None;
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
         // These arrive while the vectors are read.
-        for candidate in &batch {
+        for candidate in batch.iter().take_while(|_| cutoff.is_none()) {
             views[candidate.shard_index].prefetch_point(candidate.row);
         }
         let vectors = batches
             .read_vectors_for_scoring(views, &request.vector_name, &batch)
             .await?;
         for (candidate, vector) in batch.into_iter().zip(vectors) {
-            let id = views[candidate.shard_index].get_id(candidate.row);
             let score = compute_score(distance, &request.vector, &vector);
             if distance == Distance::Manhattan && scored_count < candidates.count_indexed_rows() {
                 sample.add_vector(&request.vector, &vector, score);
@@ -107,7 +108,10 @@ pub(crate) async fn rescore_candidates(
                 errors.add_score(estimate, scale.convert_score(estimated_score));
             }
             scored_count += 1;
-            if passes_threshold(distance, score, request.score_threshold) {
+            if passes_threshold(distance, score, request.score_threshold)
+                && cutoff.is_none_or(|cutoff| compare_scores(distance, score, cutoff).is_le())
+            {
+                let id = views[candidate.shard_index].get_id(candidate.row);
                 best.push(ScoredCandidate {
                     score,
                     id,
@@ -116,7 +120,11 @@ pub(crate) async fn rescore_candidates(
             }
         }
         if best.len() / 2 > limit {
-            best.select_nth_unstable_by(limit, compare_candidates);
+            cutoff = Some(
+                best.select_nth_unstable_by(limit, compare_candidates)
+                    .1
+                    .score,
+            );
             best.truncate(limit);
         }
     }

@@ -147,11 +147,15 @@ impl ReadOperation for CountFacets {
     }
 }
 
+/// A node with some of the shards reads the values of at least this many terms of a facet, which takes about 1 ms.
+const MIN_FACET_READ_COUNT: usize = 512;
+
 /// Needs cluster version 4. See `query::count_frequent_values`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CountFrequentFacets {
     pub facets: CountFacets,
-    pub read_count: usize,
+    pub limit: usize,
+    pub shard_count: usize,
 }
 
 impl ReadOperation for CountFrequentFacets {
@@ -170,6 +174,12 @@ impl ReadOperation for CountFrequentFacets {
             key,
             field_type,
         } = &self.facets;
+        let max_count = (2 * self.limit).max(MIN_FACET_READ_COUNT);
+        // Only the counts of all shards show which terms are hits.
+        let min_count = match views.len() == self.shard_count {
+            true => self.limit,
+            false => max_count,
+        };
         query::count_frequent_values(
             runtime,
             views,
@@ -177,7 +187,7 @@ impl ReadOperation for CountFrequentFacets {
             key,
             field_type.clone(),
             ValueRules::V2,
-            self.read_count,
+            min_count..=max_count,
         )
         .await
     }

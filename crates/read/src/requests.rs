@@ -22,9 +22,6 @@ use crate::{
     shard_reader::ShardReader,
 };
 
-/// Each node reads the values of at least this many terms of a facet, which takes about 1 ms.
-const MIN_FACET_READ_COUNT: usize = 512;
-
 pub async fn retrieve_points(
     reader: &ShardReader,
     resolved: ResolvedCollection,
@@ -114,7 +111,8 @@ pub async fn count_facets(
     if reader.runtime.get_cluster_version() >= ClusterVersion::V4 {
         let operation = CountFrequentFacets {
             facets: operation.clone(),
-            read_count: (2 * request.limit).max(MIN_FACET_READ_COUNT),
+            limit: request.limit,
+            shard_count: resolved.collection.shards.len(),
         };
         if let Some(hits) =
             merge_outputs(read_all_shards(reader, &resolved, operation).await?).await?

@@ -85,7 +85,8 @@ pub async fn check_facets(
                 point_count: count as u64,
             });
         let (path, expected) = (key.parse().unwrap(), expected.collect_vec());
-        for read_count in [1, LIMIT, LIMIT + 2, 10 * LIMIT, usize::MAX] {
+        let fixed_counts = [1, LIMIT, LIMIT + 2, 10 * LIMIT, usize::MAX].map(|count| count..=count);
+        for read_counts in fixed_counts.into_iter().chain([LIMIT..=usize::MAX]) {
             let mut results = Vec::new();
             for views in split_views(views) {
                 let counts = count_frequent_values(
@@ -95,13 +96,13 @@ pub async fn check_facets(
                     &path,
                     field_type.clone(),
                     ValueRules::V2,
-                    read_count,
+                    read_counts.clone(),
                 );
                 results.push(counts.await.unwrap());
             }
             match merge_facet_counts(results, LIMIT).unwrap() {
                 Some(hits) => assert_eq!(hits, expected, "{filter:?}"),
-                None => assert!(read_count < usize::MAX),
+                None => assert!(*read_counts.start() < usize::MAX),
             }
         }
     }

@@ -233,7 +233,7 @@ fn facet_reads_only_the_values_of_frequent_terms() {
                 &key,
                 FieldType::Integer,
                 ValueRules::V2,
-                3,
+                3..=3,
             );
             let facets = facets.await.unwrap();
             assert_eq!(facets.term_counts.len(), 39);
