@@ -94,9 +94,14 @@ def run_nodes(node_count: int) -> Iterator[list[Node]]:
         yield nodes
 
 
-def create_point(point_id: int, vector: Matrix) -> grpc.PointStruct:
+def convert_vector(vector: Matrix) -> grpc.DenseVector:
     # Packed floats have the wire format of bytes, which avoids a Python object per value.
-    dense = grpc.DenseVector.FromString(BytesValue(value=vector.tobytes()).SerializeToString())
+    dense = grpc.DenseVector()
+    dense.ParseFromString(BytesValue(value=vector.tobytes()).SerializeToString())
+    return dense
+
+
+def create_point(point_id: int, vector: Matrix) -> grpc.PointStruct:
     payload = {
         "category": f"category-{random.randrange(16)}",
         "brand_id": random.randrange(100),
@@ -105,7 +110,7 @@ def create_point(point_id: int, vector: Matrix) -> grpc.PointStruct:
     }
     return grpc.PointStruct(
         id=grpc.PointId(num=point_id),
-        vectors=grpc.Vectors(vector=grpc.Vector(dense=dense)),
+        vectors=grpc.Vectors(vector=grpc.Vector(dense=convert_vector(vector))),
         payload=payload_to_grpc(payload),
     )
 

@@ -1,7 +1,7 @@
-"""Prints the median latency of each kind of read over REST and gRPC, for a server of Qdrant's protocols.
+"""Prints the cost of each kind of read over REST and gRPC, for a server of Qdrant's protocols.
 
-It creates a catalog of clustered vectors, unless the server has one of that size. The times are
-those that the client sees, so they include its own overhead, which the row "retrieve" shows.
+It creates a catalog of clustered vectors, unless the server has one of that size. A cell has the
+server's mean CPU time, and in parentheses the median latency, which includes the client's overhead.
 """
 
 import argparse
@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 from local_catalog import BATCH_SIZE, LIMIT, TIMEOUT_SECONDS, wait_until
 from qdrant_client import QdrantClient, models
+from server_cpu import add_server_options, read_cpu_seconds, wait_until_idle
 
 DIMENSION = 384
 CLUSTER_COUNT = 200
@@ -70,6 +71,10 @@ def list_requests(client: QdrantClient, name: str) -> dict[str, Callable[[int], 
         circle = models.GeoRadius(center=center, radius=radius_meters)
         return create_filter(models.FieldCondition(key="location", geo_radius=circle))
 
+    def count_phrase(phrase: str) -> object:
+        condition = models.FieldCondition(key="title", match=models.MatchPhrase(phrase=phrase))
+        return client.count(name, create_filter(condition))
+
     def create_pairs(first_id: int) -> list[models.ContextPair]:
         ids = [first_id + 1, first_id + 3]
         return [models.ContextPair(positive=point_id, negative=point_id + 1) for point_id in ids]
@@ -81,8 +86,6 @@ def list_requests(client: QdrantClient, name: str) -> dict[str, Callable[[int], 
         return query_points(models.RecommendQuery(recommend=examples))
 
     query_points = functools.partial(client.query_points, name, limit=LIMIT)
-    phrase = models.MatchPhrase(phrase="word2 word3")
-    phrase_filter = create_filter(models.FieldCondition(key="title", match=phrase))
     price_filter = create_filter(models.FieldCondition(key="price", range=models.Range(lt=300)))
     return {
         "retrieve": lambda first_id: client.retrieve(name, [first_id]),
@@ -95,7 +98,8 @@ def list_requests(client: QdrantClient, name: str) -> dict[str, Callable[[int], 
         ),
         "count within 500 km": lambda _: client.count(name, create_circle_filter(500e3)),
         "count within 30 km": lambda _: client.count(name, create_circle_filter(30e3)),
-        "count by phrase": lambda _: client.count(name, phrase_filter),
+        "count by phrase": lambda _: count_phrase("word2 word3"),
+        "count by phrase of three words": lambda _: count_phrase("word1 word2 word3"),
         "count by range": lambda _: client.count(name, price_filter),
         "facet of 60,000 values": lambda _: client.facet(name, "model"),
         "facet of brands": lambda _: client.facet(name, "brand"),
@@ -120,13 +124,15 @@ def list_requests(client: QdrantClient, name: str) -> dict[str, Callable[[int], 
     }
 
 
-def measure_latency_ms(send_request: Callable[[int], object]) -> str:
-    durations_ms = []
+def measure_request(pid: int, send_request: Callable[[int], object]) -> str:
+    send_request(0)
+    durations_ms, start_cpu_seconds = [], read_cpu_seconds(pid)
     for index in range(REPEAT_COUNT):
         start_time = time.perf_counter()
         send_request(10 * index)
         durations_ms.append(1000 * (time.perf_counter() - start_time))
-    return f"{statistics.median(durations_ms):.1f} ({max(durations_ms):.0f})"
+    cpu_ms = 1000 * (read_cpu_seconds(pid) - start_cpu_seconds) / REPEAT_COUNT
+    return f"{cpu_ms:.2f} ({statistics.median(durations_ms):.1f})"
 
 
 def connect_clients(url: str, grpc_port: int) -> list[QdrantClient]:
@@ -145,8 +151,7 @@ def connect_clients(url: str, grpc_port: int) -> list[QdrantClient]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--url", default="http://127.0.0.1:6333")
-    parser.add_argument("--grpc-port", type=int, default=6334)
+    add_server_options(parser)
     parser.add_argument("--points", type=int, default=300_000)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--match", default="", help="a substring of the names of the requests")
@@ -155,11 +160,12 @@ def main() -> None:
     clients = connect_clients(arguments.url, arguments.grpc_port)
     if not clients[0].collection_exists(name):
         load_catalog(clients[1], name, arguments.points, arguments.shards)
+    wait_until_idle(arguments.pid)
     requests = [list_requests(client, name) for client in clients]
-    print("| Request | REST, median (maximum) ms | gRPC |\n| --- | --- | --- |")
+    print("| Request | REST, ms of CPU (of latency) | gRPC |\n| --- | --- | --- |")
     for request_name in requests[0]:
         if arguments.match in request_name:
-            cells = [measure_latency_ms(protocol[request_name]) for protocol in requests]
+            cells = [measure_request(arguments.pid, by_name[request_name]) for by_name in requests]
             print(f"| {request_name} | {' | '.join(cells)} |", flush=True)
 
 

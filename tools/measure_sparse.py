@@ -1,157 +1,196 @@
-"""Prints the cost of BM25 searches on one node, and the number of results that are not exact.
+"""Prints the CPU time of BM25 and hybrid searches on one server of Qdrant's protocols.
 
-The passages are those of `debian_passages.py`. A query has up to 6 terms of a passage that is not
-stored. LIVESHARD_BINARY selects another binary than target/release/liveshard.
+It loads real passages with their embeddings, unless the server has that collection. A query is
+another passage: its embedding, and up to 6 of its terms. Results are compared with exact ones.
 """
 
 import argparse
 import math
-import os
 import random
-import statistics
-import time
-from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import httpx
 import numpy as np
+import numpy.typing as npt
 from debian_passages import collect_passages
-from local_catalog import BATCH_SIZE, LIMIT, TIMEOUT_SECONDS, Node, run_nodes, wait_until
-from qdrant_client import QdrantClient, models
+from local_catalog import BATCH_SIZE, LIMIT, TIMEOUT_SECONDS, convert_vector, wait_until
+from measure_requests import connect_clients
+from qdrant_client import QdrantClient, grpc, models
+from server_cpu import add_server_options, read_cpu_seconds, wait_until_idle
+from vector_stream import Matrix
 
 QUERY_COUNT = 500
-DIMENSION = 32
+# The rows of each query file of `build_embeddings.py`. Their passages precede those of the points.
+HELD_OUT_COUNT = 10_000
 CATEGORY_COUNT = 16
-# The key of each kind of query in the result of `compute_best_scores`.
-REFERENCE_STEPS = {"sparse": 1, "filtered": CATEGORY_COUNT, "dense": None, "hybrid": None}
+PREFETCH_LIMIT = 20
+CONCURRENCY = 8
 
 
-def read_cpu_seconds(node: Node) -> float:
-    fields = Path(f"/proc/{node.process.pid}/stat").read_text().split()
-    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+def read_fbin(path: Path) -> Matrix:
+    shape = tuple(np.fromfile(path, dtype="<u4", count=2).tolist())
+    return np.memmap(path, dtype=np.float32, mode="r", offset=8, shape=shape)
 
 
-def generate_dense_vector() -> list[float]:
-    return [round(random.gauss(), 2) for _ in range(DIMENSION)]
+def load_passages(
+    client: QdrantClient, name: str, passages: list[str], vectors: Matrix, shard_count: int
+) -> None:
+    """Uses the settings with which Qdrant is fastest: 8-bit codes, and one segment per shard."""
+    codes = models.ScalarQuantizationConfig(type=models.ScalarType.INT8, always_ram=True)
+    client.create_collection(
+        name,
+        {"dense": models.VectorParams(size=vectors.shape[1], distance=models.Distance.COSINE)},
+        {"words": models.SparseVectorParams(modifier=models.Modifier.IDF)},
+        shard_number=shard_count,
+        on_disk_payload=False,
+        quantization_config=models.ScalarQuantization(scalar=codes),
+        optimizers_config=models.OptimizersConfigDiff(
+            default_segment_number=1, max_segment_size=10**9, indexing_threshold=0
+        ),
+    )
+    client.create_payload_index(name, "category", models.PayloadSchemaType.INTEGER)
+    options = {"avg_len": grpc.Value(double_value=10)}
 
-
-def load_passages(http: httpx.Client, name: str, passages: list[str], shard_count: int) -> None:
-    config = {
-        "vectors": {"size": DIMENSION, "distance": "Dot"},
-        "sparse_vectors": {"words": {"modifier": "idf"}},
-        "shard_number": shard_count,
-    }
-    http.put(name, json=config).raise_for_status()
-    index = {"field_name": "category", "field_schema": "integer"}
-    http.put(f"{name}/index", json=index).raise_for_status()
-    for start in range(0, len(passages), BATCH_SIZE):
-        points = [
-            {
-                "id": point_id,
-                "vector": {
-                    "": generate_dense_vector(),
-                    "words": {"text": text, "model": "qdrant/bm25", "options": {"avg_len": 10}},
-                },
-                "payload": {"category": point_id % CATEGORY_COUNT},
-            }
-            for point_id, text in enumerate(passages[start : start + BATCH_SIZE], start)
-        ]
-        http.put(f"{name}/points", json={"points": points}).raise_for_status()
-    wait_until(lambda: http.get(name).json()["result"]["status"] == "green")
-
-
-def iterate_vectors(http: httpx.Client, name: str) -> Iterator[dict[str, Any]]:
-    offset = 0
-    while offset is not None:
-        body = {"offset": offset, "limit": 10_000, "with_vector": ["words"], "with_payload": False}
-        page = http.post(f"{name}/points/scroll", json=body).json()["result"]
-        yield from (point["vector"]["words"] for point in page["points"])
-        offset = page["next_page_offset"]
-
-
-def compute_best_scores(
-    vectors: list[dict[str, Any]], queries: list[list[int]]
-) -> dict[int, list[list[float]]]:
-    """Returns the best scores of each query, among all points and among those of category 0."""
-    postings = defaultdict(list)
-    for point_id, vector in enumerate(vectors):
-        for index, value in zip(vector["indices"], vector["values"], strict=True):
-            postings[index].append((point_id, value))
-    best_scores = defaultdict(list)
-    for indexes in queries:
-        scores = np.zeros(len(vectors))
-        for index in set(indexes) & postings.keys():
-            point_ids, values = np.array(postings[index]).T
-            idf = math.log1p((len(vectors) - len(values) + 0.5) / (len(values) + 0.5))
-            scores[point_ids.astype(int)] += idf * values
-        for step in [1, CATEGORY_COUNT]:
-            matches = scores[::step]
-            best_scores[step].append(sorted(matches[matches > 0], reverse=True)[:LIMIT])
-    return best_scores
-
-
-def build_arguments(kind: str, indexes: list[int]) -> dict[str, Any]:
-    vector = models.SparseVector(indices=indexes, values=[1.0] * len(indexes))
-    if kind == "dense":
-        return {"query": generate_dense_vector(), "limit": 20}
-    if kind == "hybrid":
-        prefetches = [
-            models.Prefetch(query=vector, using="words", limit=20),
-            models.Prefetch(query=generate_dense_vector(), limit=20),
-        ]
-        return {"prefetch": prefetches, "query": models.FusionQuery(fusion=models.Fusion.RRF)}
-    condition = models.FieldCondition(key="category", match=models.MatchValue(value=0))
-    query_filter = models.Filter(must=[condition]) if kind == "filtered" else None
-    return {"query": vector, "using": "words", "query_filter": query_filter}
-
-
-def measure_collection(node: Node, passages: list[str], point_count: int, shard_count: int) -> None:
-    url = f"http://127.0.0.1:{node.http_port}/collections/"
-    with httpx.Client(base_url=url, timeout=TIMEOUT_SECONDS, trust_env=False) as http:
-        load_passages(http, "queries", passages[-QUERY_COUNT:], 1)
-        index_lists = [vector["indices"] for vector in iterate_vectors(http, "queries")]
-        queries = [random.sample(indexes, min(6, len(indexes))) for indexes in index_lists]
-        load_passages(http, "passages", passages[:point_count], shard_count)
-        best_scores = compute_best_scores(list(iterate_vectors(http, "passages")), queries)
-    for protocol in ["REST", "gRPC"]:
-        client = QdrantClient(
-            host="127.0.0.1",
-            port=node.http_port,
-            grpc_port=node.grpc_port,
-            prefer_grpc=protocol == "gRPC",
+    def create_point(point_id: int) -> grpc.PointStruct:
+        document = grpc.Document(text=passages[point_id], model="qdrant/bm25", options=options)
+        dense = grpc.Vector(dense=convert_vector(vectors[point_id]))
+        named_vectors = {"dense": dense, "words": grpc.Vector(document=document)}
+        return grpc.PointStruct(
+            id=grpc.PointId(num=point_id),
+            vectors=grpc.Vectors(vectors=grpc.NamedVectors(vectors=named_vectors)),
+            payload={"category": grpc.Value(integer_value=point_id % CATEGORY_COUNT)},
         )
-        for kind, step in REFERENCE_STEPS.items():
-            start_cpu_seconds, latencies_ms, wrong_count = read_cpu_seconds(node), [], 0
-            for query_index, indexes in enumerate(queries):
-                arguments, start_time = build_arguments(kind, indexes), time.perf_counter()
-                hits = client.query_points("passages", with_payload=False, **arguments).points
-                latencies_ms.append(1e3 * (time.perf_counter() - start_time))
-                if step:
-                    scores, expected = [hit.score for hit in hits], best_scores[step][query_index]
-                    wrong_count += len(scores) != len(expected) or not np.allclose(scores, expected)
-            cpu_ms = 1e3 * (read_cpu_seconds(node) - start_cpu_seconds) / len(queries)
-            print(
-                f"{point_count} points, {shard_count} shards, {protocol}, {kind}: "
-                f"{cpu_ms:.2f} ms of server CPU, median {statistics.median(latencies_ms):.1f} ms, "
-                + (f"{wrong_count} wrong" if step else "not checked"),
-                flush=True,
-            )
-        client.close()
+
+    for start in range(0, len(passages), BATCH_SIZE):
+        points = map(create_point, range(start, min(start + BATCH_SIZE, len(passages))))
+        client.grpc_points.Upsert(grpc.UpsertPoints(collection_name=name, wait=True, points=points))
+    threshold = models.OptimizersConfigDiff(indexing_threshold=1000)
+    client.update_collection(name, optimizers_config=threshold)
+
+
+def iterate_sparse_vectors(client: QdrantClient, name: str) -> Iterator[grpc.SparseVector]:
+    selector = grpc.WithVectorsSelector(include=grpc.VectorsSelector(names=["words"]))
+    request = grpc.ScrollPoints(collection_name=name, limit=10_000, with_vectors=selector)
+    while True:
+        page = client.grpc_points.Scroll(request, timeout=TIMEOUT_SECONDS)
+        yield from (point.vectors.vectors.vectors["words"].sparse for point in page.result)
+        if not page.HasField("next_page_offset"):
+            return
+        request.offset.CopyFrom(page.next_page_offset)
+
+
+def iterate_exact_scores(
+    vectors: Iterator[grpc.SparseVector], queries: list[list[int]]
+) -> Iterator[npt.NDArray[np.float64]]:
+    """Yields the scores of all points for each query."""
+    postings: dict[int, list[tuple[int, float]]] = {i: [] for query in queries for i in query}
+    point_count = 0
+    for point_count, vector in enumerate(vectors, 1):
+        for index, value in zip(vector.indices, vector.values, strict=True):
+            if index in postings:
+                postings[index].append((point_count - 1, value))
+    for indexes in queries:
+        scores = np.zeros(point_count)
+        for index in filter(postings.get, indexes):
+            point_ids, values = np.array(postings[index]).T
+            idf = math.log1p((point_count - len(values) + 0.5) / (len(values) + 0.5))
+            scores[point_ids.astype(int)] += idf * values
+        yield scores
+
+
+def select_best_scores(scores: npt.NDArray[Any], limit: int) -> list[float]:
+    return sorted(np.partition(scores[scores > 0], -min(limit, (scores > 0).sum()))[-limit:])[::-1]
+
+
+def build_requests(name: str, indexes: list[int], vector: Matrix, ef: int | None) -> dict[str, Any]:
+    terms = grpc.SparseVector(indices=indexes, values=[1.0] * len(indexes))
+    sparse = {"query": grpc.Query(nearest=grpc.VectorInput(sparse=terms)), "using": "words"}
+    dense = {
+        "query": grpc.Query(nearest=grpc.VectorInput(dense=convert_vector(vector))),
+        "using": "dense",
+        "params": grpc.SearchParams(
+            hnsw_ef=ef, quantization=grpc.QuantizationSearchParams(rescore=True)
+        ),
+        "limit": PREFETCH_LIMIT,
+    }
+    condition = grpc.FieldCondition(key="category", match=grpc.Match(integer=0))
+    prefetches = [sparse | {"limit": PREFETCH_LIMIT}, dense]
+    arguments_by_kind: dict[str, dict[str, Any]] = {
+        "sparse": sparse | {"limit": LIMIT},
+        "filtered": sparse | {"limit": LIMIT, "filter": {"must": [{"field": condition}]}},
+        "dense": dense,
+        "hybrid": {"prefetch": prefetches, "query": {"fusion": "RRF"}, "limit": LIMIT},
+    }
+    return {
+        kind: grpc.QueryPoints(collection_name=name, **arguments)
+        for kind, arguments in arguments_by_kind.items()
+    }
+
+
+def describe_results(kind: str, results: list[list[float]], expected: list[list[float]]) -> str:
+    pairs = list(zip(results, expected, strict=True))
+    if kind == "dense":
+        hit_count = sum(score > best[-1] - 1e-5 for scores, best in pairs for score in scores)
+        return f"recall {hit_count / sum(map(len, expected)):.3f}"
+    exact_count = sum(len(left) == len(right) and np.allclose(left, right) for left, right in pairs)
+    return f"{exact_count} of {len(pairs)} exact"
+
+
+def prepare_queries(
+    client: QdrantClient, name: str, arguments: argparse.Namespace
+) -> tuple[list[tuple[list[int], Matrix]], dict[str, list[list[float]]]]:
+    """Loads what the server lacks. Returns the queries, and their best scores by kind."""
+    vectors = read_fbin(arguments.dataset / "points.fbin")[: arguments.points]
+    query_vectors = read_fbin(arguments.dataset / "queries-reporting.fbin")[:QUERY_COUNT]
+    if len(vectors) < arguments.points:
+        raise ValueError(f"--points is {arguments.points}, but --dataset has {len(vectors)}")
+    if not client.collection_exists(name):
+        passages = collect_passages()[HELD_OUT_COUNT:]
+        client.delete_collection("queries")
+        load_passages(client, "queries", passages[:QUERY_COUNT], query_vectors, 1)
+        passages = passages[HELD_OUT_COUNT:][: arguments.points]
+        load_passages(client, name, passages, vectors, arguments.shards)
+    generator = random.Random(1)
+    index_lists = [
+        sorted(generator.sample(sorted(vector.indices), min(6, len(vector.indices))))
+        for vector in iterate_sparse_vectors(client, "queries")
+    ]
+    expected: dict[str, list[list[float]]] = {"sparse": [], "filtered": [], "dense": []}
+    for scores in iterate_exact_scores(iterate_sparse_vectors(client, name), index_lists):
+        expected["sparse"].append(select_best_scores(scores, LIMIT))
+        expected["filtered"].append(select_best_scores(scores[::CATEGORY_COUNT], LIMIT))
+    for batch in np.array_split(query_vectors, 5):
+        expected["dense"] += [select_best_scores(row, PREFETCH_LIMIT) for row in batch @ vectors.T]
+    wait_until(lambda: client.get_collection(name).status == models.CollectionStatus.GREEN)
+    return list(zip(index_lists, query_vectors, strict=True)), expected
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--points", type=int, nargs="+", default=[50_000, 500_000])
-    parser.add_argument("--shards", type=int, nargs="+", default=[1, 64])
-    arguments, passages = parser.parse_args(), collect_passages()
-    if max(arguments.points) + QUERY_COUNT > len(passages):
-        parser.error(f"--points must be at most {len(passages) - QUERY_COUNT}")
-    for point_count in arguments.points:
-        for shard_count in arguments.shards:
-            with run_nodes(1) as (node,):
-                measure_collection(node, passages, point_count, shard_count)
+    add_server_options(parser)
+    parser.add_argument("dataset", type=Path, help="the output directory of build_embeddings.py")
+    parser.add_argument("--points", type=int, default=1_000_000)
+    parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--hnsw-ef", type=int, nargs="+", default=[None] * 3, help="one per run")
+    parser.add_argument("--repeats", type=int, default=4, help="requests per query in a run")
+    arguments = parser.parse_args()
+    name = f"passages_{arguments.points}_{arguments.shards}"
+    _, client = connect_clients(arguments.url, arguments.grpc_port)
+    queries, expected = prepare_queries(client, name, arguments)
+    wait_until_idle(arguments.pid)
+    for ef in arguments.hnsw_ef:
+        requests = [build_requests(name, *query, ef) for query in queries] * arguments.repeats
+        for kind in requests[0]:
+            start_seconds = read_cpu_seconds(arguments.pid)
+            with ThreadPoolExecutor(CONCURRENCY) as executor:
+                messages = [request[kind] for request in requests]
+                responses = list(executor.map(client.grpc_points.Query, messages))
+            cpu_ms = 1e3 * (read_cpu_seconds(arguments.pid) - start_seconds) / len(requests)
+            results = [[hit.score for hit in reply.result] for reply in responses[-len(queries) :]]
+            check = describe_results(kind, results, expected[kind]) if kind in expected else ""
+            print(f"| {name} | {kind} | ef {ef} | {cpu_ms:.3f} ms | {check} |", flush=True)
 
 
 if __name__ == "__main__":
