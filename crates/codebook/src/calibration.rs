@@ -47,8 +47,8 @@ const MAX_SAMPLED_FACTOR: u32 = 6;
 /// A codebook no longer fits the data once stored vectors need this many times their first budget.
 const MAX_BUDGET_GROWTH_FACTOR: u32 = 3;
 
-/// A collection is not green before the first calibration of a codebook, which therefore runs up to this
-/// many searches at once.
+/// A collection is not green before the first calibration of a codebook, and its searches cost up to three
+/// times too much before the first one on sampled queries. Both run up to this many searches at once.
 const MAX_FIRST_CONCURRENCY: usize = 16;
 
 /// The interval between calibrations, and its minimum as a multiple of their duration.
@@ -145,8 +145,13 @@ impl Calibration {
             || (new_query_count > 0 && self.has_queries())
             || (is_due && self.calibrated_counters != Some(counters))
         {
+            // Round trips take most of the time of a search on many nodes.
+            let concurrency = match is_first || (!had_queries && self.has_queries()) {
+                true => MAX_FIRST_CONCURRENCY.min(1 + manager.cluster.load_map().nodes.len()),
+                false => 1,
+            };
             result = self
-                .calibrate_budgets(manager, collection, vector_name)
+                .calibrate_budgets(manager, collection, vector_name, concurrency)
                 .await;
             if result.is_ok() {
                 let interval = MIN_INTERVAL.max(IDLE_FACTOR * start_time.elapsed());
@@ -225,17 +230,13 @@ impl Calibration {
         manager: &CodebookManager,
         collection: &Arc<Collection>,
         vector_name: &VectorName,
+        concurrency: usize,
     ) -> CollectionResult<()> {
         let codebook = collection.codebooks[vector_name];
         let published = (collection.probe_budgets.get(vector_name))
             .filter(|budgets| budgets.codebook_hash == codebook.hash);
         let stored_queries =
             collect_stored_queries(manager, collection, vector_name, QUERY_COUNT).await?;
-        // Round trips take most of the time of a search on many nodes.
-        let concurrency = match published {
-            Some(_) => 1,
-            None => MAX_FIRST_CONCURRENCY.min(1 + manager.cluster.load_map().nodes.len()),
-        };
         let create_benchmark = |queries, own_hit_count| Benchmark {
             probe: RecallProbe {
                 manager,

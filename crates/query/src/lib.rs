@@ -51,7 +51,8 @@ pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_result
 pub use mmr::select_diverse_hits;
 pub use paging::{Page, PagePlan, PageSearch};
 pub use phases::{
-    CodebookPlan, PageMerge, PageOutput, PageRequest, PlanUsage, round_query_vector, serve_page,
+    CodebookPlan, PageMerge, PageOutput, PageRequest, PlanUsage, RoundPlanner, round_query_vector,
+    serve_page,
 };
 pub use request_size::estimate_copy_bytes;
 pub use rescoring::{compare_ranks, compare_scored_records, passes_threshold};

@@ -20,7 +20,7 @@ const MAX_DELEGATED_SEARCH_COUNT: usize = 128;
 pub struct QueryExecutor {
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) storage: Arc<StorageContext>,
-    pub(crate) plan_lengths: PlanLengths,
+    pub(crate) plan_lengths: Arc<PlanLengths>,
     pub(crate) search_history: Mutex<SearchHistory>,
     /// One permit for each search that this node coordinates for another node.
     pub(crate) delegate_permits: Semaphore,
@@ -36,7 +36,7 @@ impl QueryExecutor {
         Arc::new(Self {
             reader,
             storage,
-            plan_lengths: PlanLengths::default(),
+            plan_lengths: Arc::default(),
             search_history: Mutex::default(),
             delegate_permits: Semaphore::new(MAX_DELEGATED_SEARCH_COUNT),
             query_samples: QuerySamples::default(),

@@ -22,16 +22,13 @@ pub(crate) async fn coordinate_searches(
     let (reader, collection) = (&executor.reader, &resolved.collection);
     let (mut merges, mut other_requests, mut other_counts) = (Vec::new(), Vec::new(), Vec::new());
     let (mut requests, mut pages_have_phases) = (requests.into_iter(), Vec::new());
-    let mut classes = Vec::new();
     for &search_count in search_counts {
         let mut page = Vec::from_iter(requests.by_ref().take(search_count));
         apply_probe_budget(executor, collection, &mut page);
         let page_has_phases = has_phases(executor, collection, &page[0]);
         pages_have_phases.push(page_has_phases);
         if page_has_phases {
-            let (merge, class) = plan_page(executor, collection, &page).await?;
-            merges.push(merge);
-            classes.push(class);
+            merges.push(plan_page(executor, collection, &page).await?);
             tokio::task::coop::consume_budget().await;
         } else {
             other_requests.extend(page);
@@ -47,11 +44,6 @@ pub(crate) async fn coordinate_searches(
         return Ok(other_rankings);
     }
     Box::pin(search_in_phases(reader, resolved, &mut merges)).await?;
-    for (merge, class) in merges.iter().zip(classes) {
-        if let Some(class) = class {
-            (executor.plan_lengths).record_usage(class, merge.get_plan_usage());
-        }
-    }
     let mut pages = merges.into_iter().map(PageMerge::into_hits);
     let mut other_rankings = other_rankings.into_iter();
     let mut rankings = Vec::new();

@@ -1,19 +1,23 @@
 //! Decides which searches run in phases, and does their work that is the same for all shards.
 
+use std::sync::Arc;
+
 use liveshard_index::{ScoreScale, count_planned_lists};
 use liveshard_model::{
     ClusterVersion, Condition, Distance, FieldType, Filter, PayloadSchema, Predicate, ProbeBudget,
-    ProbeRound, Result, SearchEffort,
+    ProbeRound, Result, SearchEffort, Vector,
 };
 use liveshard_query::{
-    CodebookPlan, PageMerge, SearchRequest, estimate_match_count, round_query_vector,
+    CodebookPlan, PageMerge, PlanUsage, RoundPlanner, SearchRequest, estimate_match_count,
+    round_query_vector,
 };
 use liveshard_routing::{get_codebook, get_local_replica};
 use liveshard_runtime::{Stage, request_scope::announce_cost};
 use liveshard_shard_map::Collection;
+use liveshard_storage::StoredCodebook;
 
 use crate::{
-    plan_lengths::{MAX_PLANNED_LIST_COUNT, SearchClass},
+    plan_lengths::{MAX_PLANNED_LIST_COUNT, PlanLengths, SearchClass},
     query_executor::QueryExecutor,
     shard_groups::has_group_count,
 };
@@ -65,19 +69,20 @@ pub(crate) fn has_phases(
         && ScoreScale::new(request.distance, &request.vector).is_monotonic()
 }
 
-/// `requests` are the searches of one page, by ascending depth. The class is that of its probe plan.
+/// `requests` are the searches of one page, by ascending depth.
 pub(crate) async fn plan_page(
     executor: &QueryExecutor,
     collection: &Collection,
     requests: &[SearchRequest],
-) -> Result<(PageMerge, Option<SearchClass>)> {
+) -> Result<PageMerge> {
     let _timer = executor.reader.runtime.start_stage(Stage::Planning);
     let deepest = requests.last().expect("a page has a search");
     let node_count = (executor.reader.read_router).estimate_node_count(&collection.config);
-    let (probe_plan, class) = plan_probes(executor, collection, deepest).await?.unzip();
+    let planner = create_planner(executor, collection, deepest).await?;
+    let probe_plan = planner.as_ref().map(ProbePlanner::plan_probes);
     let sends_vector = node_count <= MAX_SINGLE_PHASE_NODE_COUNT;
     let merge = PageMerge::new(requests, collection.shards.len(), probe_plan, sends_vector);
-    Ok((merge, class))
+    Ok(merge.with_planner(planner.map(|planner| Box::new(planner) as _)))
 }
 
 /// Below cluster version 4, gives `request` the plan that a coordinator of release 0.3.0 would send.
@@ -113,17 +118,17 @@ pub(crate) fn shorten_vector(
 }
 
 /// Returns `None` if this node lacks the codebook. A plan changes only the cost of a search.
-async fn plan_probes(
+async fn create_planner(
     executor: &QueryExecutor,
     collection: &Collection,
     request: &SearchRequest,
-) -> Result<Option<(CodebookPlan, SearchClass)>> {
+) -> Result<Option<ProbePlanner>> {
     let stored = get_codebook(&executor.storage, collection, &request.vector_name);
     let Some(stored) = stored.filter(|stored| stored.get_codebook().is_consistent()) else {
         return Ok(None);
     };
     announce_cost(PLANNING_COST_NS).await;
-    let (reader, codebook) = (&executor.reader, stored.get_codebook());
+    let reader = &executor.reader;
     let own_id = reader.transport.get_node_id();
     let local_replica = (collection.shards.iter())
         .filter(|shard| shard.find_replica(own_id).is_some())
@@ -134,22 +139,49 @@ async fn plan_probes(
         let view = replica.get_store().load_view();
         match_count = Some(estimate_match_count(&reader.runtime, view, &request.filter).await?);
     }
-    let class = SearchClass::new(stored.get_hash(), request, match_count);
-    let mut list_count = executor.plan_lengths.get_list_count(class);
     // Only the groups know the selectivity of a filter, and whether they scan all its matches.
-    if let SearchEffort::Budgeted(percent, budget) = request.effort
-        && request.filter.is_empty()
-        && budget.round == ProbeRound::All
-    {
-        let base_count = budget.list_count as f32 * (percent as f32 / 100.0);
+    let initial_list_count = (request.effort.get_budget()).map_or(0, |budget| {
+        let base_count = budget.list_count as f32 * (request.effort.get_percent() as f32 / 100.0);
         let depth = request.scope.map_or(request.limit, |scope| scope.limit);
-        list_count = count_planned_lists(base_count, depth, 1.0).min(MAX_PLANNED_LIST_COUNT);
+        count_planned_lists(base_count, depth, 1.0).min(MAX_PLANNED_LIST_COUNT)
+    });
+    Ok(Some(ProbePlanner {
+        class: SearchClass::new(stored.get_hash(), request, match_count),
+        lengths: executor.plan_lengths.clone(),
+        codebook: stored,
+        vector: request.vector.clone(),
+        initial_list_count,
+    }))
+}
+
+struct ProbePlanner {
+    /// That of the latest plan.
+    class: SearchClass,
+    lengths: Arc<PlanLengths>,
+    codebook: Arc<StoredCodebook>,
+    vector: Vector,
+    /// The length of the first plan of a class.
+    initial_list_count: usize,
+}
+
+impl ProbePlanner {
+    fn plan_probes(&self) -> CodebookPlan {
+        let list_count = self.lengths.get_list_count(self.class);
+        let list_count = list_count.unwrap_or(self.initial_list_count);
+        let plan = (self.codebook.get_codebook()).plan_list_count(&self.vector, list_count);
+        Arc::new((self.codebook.get_hash(), plan))
     }
-    let mut plan = codebook.plan_list_count(&request.vector, list_count);
-    if request.effort.get_round().is_some() {
-        plan.truncate_lists(list_count);
+}
+
+impl RoundPlanner for ProbePlanner {
+    fn plan_round(&mut self, round: ProbeRound) -> CodebookPlan {
+        self.class.round = Some(round);
+        self.plan_probes()
     }
-    Ok(Some(((stored.get_hash(), plan).into(), class)))
+
+    fn record_usage(&mut self, usage: PlanUsage) {
+        self.lengths.record_usage(self.class, usage);
+    }
 }
 
 fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {

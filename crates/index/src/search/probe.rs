@@ -430,17 +430,26 @@ impl<'a, 'b> Prober<'a, 'b> {
         // The query's own list may already have a probe.
         while let missing_count @ 1.. = probe_count.saturating_sub(probe_table.probes.len()) {
             let create_ranker = || ListRanker::new(&codebook.table, query);
-            let lists = match &mut self.released_ranking {
-                Some(ranking) => &ranking.take_lists(create_ranker, probe_count, missing_count),
-                None => {
-                    &self.ranking.get_prefix(self.ranked_count + missing_count)[self.ranked_count..]
-                }
+            let mut lists = match &mut self.released_ranking {
+                Some(ranking) => ranking.take_lists(create_ranker, probe_count, missing_count),
+                None => self.ranking.get_prefix(self.ranked_count + missing_count)
+                    [self.ranked_count..]
+                    .to_vec(),
             };
             assert!(!lists.is_empty(), "{probe_count} probes exceed the lists");
             self.ranked_count += lists.len();
-            probe_table.prefetch_lists(lists);
-            self.centroid_range.add_lists(lists);
-            for &list in lists {
+            if self.released_ranking.is_none() && !self.ranking.has_scores() {
+                // A filter leaves most lists empty, and those need no score.
+                if self.is_planned {
+                    let lists = lists.iter().map(|scored| scored.list);
+                    added_lists.extend(probe_table.add_unscored_probes(lists));
+                    continue;
+                }
+                codebook.table.lists.compute_scores(query, &mut lists);
+            }
+            probe_table.prefetch_lists(&lists);
+            self.centroid_range.add_lists(&lists);
+            for list in lists {
                 added_lists.extend(probe_table.add_probe(list).then_some(list.list));
             }
         }

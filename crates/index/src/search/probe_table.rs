@@ -60,6 +60,8 @@ pub struct ProbeTable<'a> {
     pub probe_indexes: ProbeIndexes,
     /// For each probe, whether its score is only an upper bound from the centroid's sign code.
     estimate_flags: Vec<bool>,
+    /// The probes from this index may be from `add_unscored_probes`.
+    first_unscored_index: usize,
     /// Empty unless scores are estimated.
     groups: Vec<GroupProbe>,
     rounding_variance: f32,
@@ -74,6 +76,7 @@ impl<'a> ProbeTable<'a> {
             probes: Vec::with_capacity(256),
             probe_indexes: ProbeIndexes::new(codebook.get_list_count()),
             estimate_flags: Vec::with_capacity(256),
+            first_unscored_index: usize::MAX,
             groups: Vec::new(),
             rounding_variance: query.get_rounding_variance(),
         }
@@ -169,6 +172,33 @@ impl<'a> ProbeTable<'a> {
             self.set_probe(list, 0.0);
         }
         is_new
+    }
+
+    /// Adds a probe for each of `lists` that has none, and returns those lists. Their entries must not
+    /// be scanned before `score_new_probes`.
+    pub fn add_unscored_probes(
+        &mut self,
+        lists: impl ExactSizeIterator<Item = ListId>,
+    ) -> &[ListId] {
+        self.first_unscored_index = self.first_unscored_index.min(self.probes.len());
+        let new_lists = self.probe_indexes.insert_lists(lists);
+        let probe_count = self.probes.len() + new_lists.len();
+        self.probes.resize(probe_count, Probe::default());
+        self.estimate_flags.resize(probe_count, true);
+        new_lists
+    }
+
+    /// Scores the probes from `add_unscored_probes` whose indexes pass `has_entries`. The others never
+    /// get a score.
+    pub fn score_new_probes(&mut self, has_entries: impl Fn(usize) -> bool) {
+        let first_index = std::mem::replace(&mut self.first_unscored_index, usize::MAX);
+        let mut indexes = Vec::from_iter(first_index..self.probes.len());
+        retain_branchless(&mut indexes, has_entries);
+        if !indexes.is_empty() {
+            let all_lists = self.probe_indexes.get_lists();
+            let lists = Vec::from_iter(indexes.into_iter().map(|index| all_lists[index]));
+            self.score_exactly(lists.into_iter());
+        }
     }
 
     #[inline(always)]

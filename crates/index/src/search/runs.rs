@@ -133,6 +133,7 @@ impl RunReader {
                 runs.clear();
             }
         }
+        (scanner.probe_table).score_new_probes(|probe_index| self.entry_counts[probe_index] > 0);
         scanner.scan_queued_entries();
     }
 

@@ -129,6 +129,7 @@ impl<'a> Scanner<'a> {
     #[inline(always)]
     fn prepare_queue(&mut self, source_index: u32) -> &mut RecordBatch<'a> {
         if self.queued_entries.len() >= MAX_QUEUE_LEN {
+            self.probe_table.score_new_probes(|_| true);
             self.scan_queued_entries();
         }
         if (self.queued_sources.last()).is_none_or(|&(_, index)| index != source_index) {

@@ -1,6 +1,7 @@
 //! A plan only saves work: it never changes the candidates or their estimates.
 
 use liveshard_index::{CandidateRequest, ProbePlan, get_row_as_id, try_find_candidates};
+use liveshard_model::{ProbeBudget, ProbeRound, SearchEffort};
 
 use super::fixture::{DISTANCES, Fixture, create_request};
 use super::*;
@@ -27,17 +28,24 @@ fn serialized_plan_of_any_length_replaces_the_query() {
                 )
             })
         }));
+        let budget = ProbeBudget {
+            list_count: 60,
+            round: ProbeRound::All,
+        };
         for (query, plan) in &plans {
             assert!(codebook.accepts_plan(plan));
-            let request = CandidateRequest {
-                probe_plan: Some(plan),
-                ..create_request(&[], 10)
-            };
-            assert_eq!(
-                search_index(request),
-                search_index(create_request(query, 10)),
-                "{distance:?}"
-            );
+            for effort in [SearchEffort::Default, SearchEffort::Budgeted(100, budget)] {
+                let create_request = |query, probe_plan| CandidateRequest {
+                    effort,
+                    probe_plan,
+                    ..create_request(query, 10)
+                };
+                assert_eq!(
+                    search_index(create_request(&[], Some(plan))),
+                    search_index(create_request(query, None)),
+                    "{distance:?}, {effort:?}"
+                );
+            }
         }
     }
 }
@@ -53,7 +61,7 @@ fn plan_is_compact_and_only_its_codebook_accepts_it() {
     for query in &fixture.dataset.queries {
         let plan = fixture.codebook.plan_probes(query);
         let byte_count = postcard::to_stdvec(&plan).unwrap().len();
-        assert!(byte_count <= 1300, "the plan has {byte_count} bytes");
+        assert!(byte_count <= 1000, "the plan has {byte_count} bytes");
         assert!(!other.codebook.accepts_plan(&plan));
     }
 }

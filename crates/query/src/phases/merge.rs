@@ -34,17 +34,30 @@ pub struct PageMerge {
     /// They cover each shard once. Empty if all shards must be scanned.
     parts: Vec<Part>,
     round_count: usize,
-    plan_usage: PlanUsage,
+    planner: Option<Box<dyn RoundPlanner>>,
+    /// That of `probe_plan`, in its first scan of all shards.
+    plan_usage: Option<PlanUsage>,
     /// The hits of each ranking, once all are complete.
     hits: Option<Vec<Vec<Position>>>,
 }
 
-/// How well the lists of a probe plan have sufficed.
+/// Makes the probe plans of one page, and learns their lengths.
+pub trait RoundPlanner: Send + Sync {
+    /// Returns the plan for a later round of the probe budget.
+    fn plan_round(&mut self, round: ProbeRound) -> CodebookPlan;
+
+    /// Takes the usage of the latest plan.
+    fn record_usage(&mut self, usage: PlanUsage);
+}
+
+/// How many lists the groups have needed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PlanUsage {
     pub group_count: usize,
-    /// How many scans have needed more lists, and ranked them again.
-    pub shortfall_count: usize,
+    /// The other groups have scanned all their matches.
+    pub probing_group_count: usize,
+    /// The most lists of a group.
+    pub list_count: usize,
 }
 
 /// One node's shards, as of one instant each.
@@ -101,9 +114,16 @@ impl PageMerge {
             probe_plan,
             parts: Vec::new(),
             round_count: 0,
-            plan_usage: PlanUsage::default(),
+            planner: None,
+            plan_usage: Some(PlanUsage::default()),
             hits: None,
         }
+    }
+
+    /// `planner` has made the probe plan. Without one, all rounds use that plan.
+    pub fn with_planner(mut self, planner: Option<Box<dyn RoundPlanner>>) -> Self {
+        self.planner = planner;
+        self
     }
 
     /// Returns the requests of the next round, or none once the hits are complete. Each goes to the
@@ -113,6 +133,11 @@ impl PageMerge {
             return Vec::new();
         }
         self.round_count += 1;
+        if let Some(usage) = self.plan_usage.take_if(|usage| usage.group_count > 0)
+            && let Some(planner) = &mut self.planner
+        {
+            planner.record_usage(usage);
+        }
         self.advance_probe_rounds();
         if !self.parts.is_empty() {
             let progress = (0..self.query.rankings.len()).map(|index| self.find_progress(index));
@@ -160,6 +185,12 @@ impl PageMerge {
                 choose_next_round(ranking.round?, estimates, ranking.depth)?,
             ))
         }));
+        if let Some(&(_, round)) = next_rounds.last()
+            && let Some(planner) = &mut self.planner
+        {
+            self.probe_plan = Some(planner.plan_round(round));
+            self.plan_usage = Some(PlanUsage::default());
+        }
         for (index, round) in next_rounds {
             Arc::make_mut(&mut self.query).rankings[index].round = Some(round);
             self.parts.clear();
@@ -245,13 +276,15 @@ impl PageMerge {
                 (
                     PageOutcome::Scanned {
                         scans,
-                        shortfall_count,
+                        used_list_count,
                     },
                     _,
                 ) if scans.len() == self.query.rankings.len() => {
-                    if self.round_count == 1 {
-                        self.plan_usage.group_count += scans[0].group_limits.len();
-                        self.plan_usage.shortfall_count += shortfall_count as usize;
+                    if let Some(usage) = &mut self.plan_usage {
+                        let group_count = scans[0].group_limits.len();
+                        usage.group_count += group_count;
+                        usage.probing_group_count += group_count * usize::from(used_list_count > 0);
+                        usage.list_count = usage.list_count.max(used_list_count as usize);
                     }
                     scans
                 }
@@ -269,11 +302,6 @@ impl PageMerge {
             });
         }
         Ok(())
-    }
-
-    /// Returns the usage in the first round.
-    pub fn get_plan_usage(&self) -> PlanUsage {
-        self.plan_usage
     }
 
     /// Returns the hits of each ranking. `plan_round` must have returned no request.

@@ -21,7 +21,7 @@ use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 
 use crate::{GroupedViews, SearchRequest, ViewOrigin};
-pub use merge::{PageMerge, PlanUsage};
+pub use merge::{PageMerge, PlanUsage, RoundPlanner};
 use query_vector::QueryVector;
 pub use query_vector::round_query_vector;
 
@@ -118,7 +118,7 @@ enum PageOutcome {
         /// One for each ranking.
         scans: Vec<RankingScan>,
         /// See `PlanUsage`.
-        shortfall_count: u32,
+        used_list_count: u32,
     },
     /// One for each of the `CandidateReads::points` of each ranking.
     Rescored(Vec<Vec<ExactValues>>),
@@ -212,6 +212,6 @@ pub async fn serve_page(
     let plan = request.probe_plan.as_deref();
     Ok(PageOutput(PageOutcome::Scanned {
         scans,
-        shortfall_count: plan.map_or(0, |(_, plan)| plan.take_shortfall_count()),
+        used_list_count: plan.map_or(0, |(_, plan)| plan.take_used_list_count()),
     }))
 }

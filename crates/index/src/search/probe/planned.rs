@@ -103,7 +103,9 @@ impl Prober<'_, '_> {
         } = *self.scanner;
         // The score of a dot product is no distance.
         if !query.is_dot {
-            let distortion = query.tail_length.powi(2) - 2.0 * self.ranking.get_prefix(1)[0].score;
+            let mut nearest = [self.ranking.get_prefix(1)[0]];
+            codebook.table.lists.compute_scores(query, &mut nearest);
+            let distortion = query.tail_length.powi(2) - 2.0 * nearest[0].score;
             if distortion < MAX_ORDINARY_DISTORTION_RATIO * codebook.get_mean_distortion() {
                 return false;
             }
