@@ -29,6 +29,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Datatypes and multi-vectors](decisions/datatypes-and-multi-vectors.md)
 - [A deletion under a text index failed all searches of its collection](decisions/deferred-posting-removal.md)
 - [A deletion needs a proof](decisions/deletion-needs-proof.md)
+- [Showing an operator what happened](decisions/diagnosis.md)
 - [Checkpoints and restores in the disk account](decisions/disk-account.md)
 - [One disk cost model](decisions/disk-cost-model.md)
 - [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
@@ -69,6 +70,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A description had outdated parameters](decisions/outdated-descriptions.md)
 - [Refusing requests under overload](decisions/overload.md)
 - [Partitioned postings](decisions/partitioned-postings.md)
+- [Point-in-time restore](decisions/point-in-time-restore.md)
 - [Every local user could read the data](decisions/private-files.md)
 - [A probe budget for the whole collection](decisions/probe-budget.md)
 - [A plan per query, and no work per row or list](decisions/probe-plans.md)
@@ -115,6 +117,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Strict mode and JWTs](decisions/strict-mode-and-jwts.md)
 - [Tagged fields for new metadata](decisions/tagged-metadata.md)
 - [Text analysis, scoring and keyword prefixes](decisions/text-indexes.md)
+- [Where the time goes on 120 machines](decisions/time-use.md)
 - [The CPU time and the network queue of a transfer](decisions/transfer-cpu-and-network.md)
 - [The priority of rebuilds, and the slots of a rebalance](decisions/transfer-priority.md)
 - [Geo counts and facets](decisions/untuned-reads.md)
@@ -405,11 +408,13 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The rebuild benchmark gave spare nodes too little memory](bugs/tests/benchmark-starved-spare-nodes.md)
 - [The linearizability check did not finish](bugs/tests/checker-did-not-finish.md)
 - [The simulation excused exits and endless requests](bugs/tests/excused-exits-and-hangs.md)
+- [The simulated flood blocked the load that its cleanup awaited](bugs/tests/flood-blocked-the-training-load.md)
 - [The G7 checker accepted any error](bugs/tests/g7-checker-accepted-any-error.md)
 - [The G7 checker judged a write by an outdated map](bugs/tests/g7-checker-used-an-outdated-map.md)
 - [The power-loss test could keep the page cache](bugs/tests/power-loss-test-kept-page-cache.md)
 - [Two simulator tests had preconditions that depended on the schedule](bugs/tests/preconditions-depended-on-the-schedule.md)
 - [Review of the tests that changed with cluster version 4](bugs/tests/review-of-the-tests-for-cluster-version-4.md)
+- [A script expected service without a metadata majority](bugs/tests/script-expected-service-without-a-majority.md)
 - [The simulation destroyed a disk beside an unmounted one](bugs/tests/simulation-lost-two-disks.md)
 - [A step of the random simulation began while a drained node rejoined](bugs/tests/simulation-step-began-during-a-rejoin.md)
 - [Three simulation seeds ended without service](bugs/tests/three-seeds-end-without-service.md)
@@ -443,6 +448,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [An empty node cannot join after an upgrade that no cached map has](bugs/upgrades/join-after-uncached-upgrade.md)
 - [Shards read datetimes by different rules in cluster version 1](bugs/upgrades/mixed-release-datetimes.md)
 - [A codebook was calibrated for another search than the one that used it](bugs/upgrades/mixed-release-recall.md)
+- [Pages repeated points while two releases were mixed](bugs/upgrades/pages-of-mixed-releases.md)
 - [A node could not rejoin once its binary had been replaced](bugs/upgrades/rejoin-after-binary-replacement.md)
 - [A forced removal through the other release did not end a wait](bugs/upgrades/removal-between-releases.md)
 - [Removed nodes of an old release kept serving](bugs/upgrades/removed-nodes-of-an-old-release.md)
