@@ -65,6 +65,9 @@ define_id!(
     SegmentId(u64)
 );
 
+/// The version of the map in which a split began.
+pub type SplitId = MapVersion;
+
 /// A shard, identified across collections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GlobalShardId {

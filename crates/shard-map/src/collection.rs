@@ -12,7 +12,7 @@ use liveshard_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BackupSchedule, ProbeBudgets, Transfer, transfer::chain_members};
+use crate::{BackupSchedule, ProbeBudgets, SplitOrigin, Transfer, transfer::chain_members};
 
 pub const MAX_REPLICATION_FACTOR: u32 = 128;
 pub const MAX_SHARD_COUNT: u32 = 4096;
@@ -33,6 +33,8 @@ pub struct Collection {
     pub probe_budgets: BTreeMap<VectorName, ProbeBudgets>,
     /// Since cluster version 4.
     pub backup_schedule: Option<BackupSchedule>,
+    /// Since cluster version 4. Present if a split has derived the collection from another one.
+    pub split_origin: Option<SplitOrigin>,
 }
 
 /// It is stored by name.
@@ -116,8 +118,8 @@ pub struct Shard {
     /// The initial Raft configuration. Only these replicas start empty; all others are installed
     /// by a transfer.
     pub founding_replicas: Vec<Replica>,
-    /// The version in which a restore replaced the shard's group. The founding replicas then start
-    /// from the restored files, never empty.
+    /// The version in which a restore replaced the shard's group, or in which its split began. The
+    /// founding replicas then start from existing files, never empty.
     pub restored_version: Option<MapVersion>,
     /// Replaces `replication_factor` for this shard after an operator adds or drops a replica,
     /// until `replication_factor` is next set.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CodebookInfo, JoinToken, MigrationCommand, NodeLocation, Replica, ScheduleCommand, Shard,
-    SnapshotCommand, TransferEvent, TransferRequest, VectorCommand, WorkingReplicas,
+    SnapshotCommand, SplitCommand, TransferEvent, TransferRequest, VectorCommand, WorkingReplicas,
 };
 
 /// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
@@ -165,6 +165,8 @@ pub enum Command {
     Vector(CollectionId, Tagged<VectorCommand>),
     /// Requires cluster version 4.
     Schedule(CollectionId, Tagged<ScheduleCommand>),
+    /// Requires cluster version 4.
+    Split(Tagged<SplitCommand>),
 }
 
 /// The variant order is part of the stored format: append new variants.

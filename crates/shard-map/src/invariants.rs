@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
-use crate::{Collection, Replica, Shard, ShardMap, TransferOutcome, TransferStage};
+use crate::{Collection, Replica, Shard, ShardMap, SplitStage, TransferOutcome, TransferStage};
 
 macro_rules! require {
     ($subject:expr, $condition:expr) => {
@@ -20,14 +20,7 @@ macro_rules! require {
 
 /// Returns a description of the first violated invariant.
 pub fn check_invariants(map: &ShardMap) -> Result<(), String> {
-    let replica_ids = (map.iter_shards().flat_map(|shard| shard.iter_members()))
-        .chain(map.metadata_group.iter_members())
-        .chain(
-            map.restores
-                .values()
-                .flat_map(|restore| restore.iter_replicas()),
-        )
-        .map(|member| member.replica_id);
+    let replica_ids = map.iter_replicas().map(|member| member.replica_id);
     require!("the map", replica_ids.into_iter().all_unique());
     check_changed_parts(map, None)
 }
@@ -47,9 +40,19 @@ pub(crate) fn check_changed_parts(
             is_valid_set(map, &change.compute_new_voters())
         );
     }
+    let mut hidden_count = 0;
+    for split in map.splits.values() {
+        let is_decided = split.stage != SplitStage::Preparing;
+        require!(split.id, map.collections.contains_key(&split.parent_id));
+        require!(
+            split.id,
+            map.collections.contains_key(&split.child_id) == is_decided
+        );
+        hidden_count += usize::from(is_decided);
+    }
     require!(
         "the map",
-        map.collection_names.len() == map.collections.len()
+        map.collection_names.len() + hidden_count == map.collections.len()
     );
     for (alias, collection_id) in &map.aliases {
         require!(alias, map.collections.contains_key(collection_id));
@@ -82,7 +85,9 @@ fn check_collection(
     previous: Option<&Collection>,
 ) -> Result<(), String> {
     let Collection { name, shards, .. } = collection;
-    require!(name, map.collection_names.get(name) == Some(&collection.id));
+    let visible_id =
+        (map.find_split(collection.id)).map_or(collection.id, |split| split.get_visible_id());
+    require!(name, map.collection_names.get(name) == Some(&visible_id));
     require!(name, shards.len() == collection.config.shard_count as usize);
     require!(
         name,

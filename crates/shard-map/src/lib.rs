@@ -15,6 +15,7 @@ mod probe_budgets;
 mod redundancy;
 mod snapshot;
 mod snapshot_holders;
+mod split;
 mod suspension;
 mod transfer;
 
@@ -32,5 +33,6 @@ pub use planner::{ControllerPolicy, Forecast, Observations, Planner};
 pub use probe_budgets::ProbeBudgets;
 pub use redundancy::ReplicaOrigin;
 pub use snapshot::*;
+pub use split::*;
 pub use suspension::RequeuedTransfer;
 pub use transfer::*;

@@ -10,14 +10,15 @@ use imbl::{OrdMap, Vector};
 use liveshard_model::{
     Alias, AliasOperation, ClusterId, ClusterVersion, CollectionConfig, CollectionId,
     CollectionView, Error, GlobalShardId, MapVersion, MigrationLock, NameBinding, NodeId,
-    RecoveryHistory, ReplicaId, RestoreId, Result, SnapshotId, TransferId,
+    RecoveryHistory, ReplicaId, RestoreId, Result, SnapshotId, SplitId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collection, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation, NodeState, Rebind,
-    Replica, RequeuedTransfer, Restore, RestrictionRecord, Shard, Snapshot, Transfer,
-    TransferRequest, apply, node_majority::MajorityChange, redundancy::ReplicaHistory,
+    CancelledSplit, Collection, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation,
+    NodeState, Rebind, Replica, RequeuedTransfer, Restore, RestrictionRecord, Shard, Snapshot,
+    Split, Transfer, TransferRequest, apply, node_majority::MajorityChange,
+    redundancy::ReplicaHistory,
 };
 
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
@@ -72,6 +73,9 @@ pub struct ShardMap {
     pub(crate) migration_locks: OrdMap<CollectionId, MigrationLock>,
     pub(crate) replica_history: ReplicaHistory,
     pub recovery_history: RecoveryHistory,
+    /// A collection is part of at most one split.
+    pub splits: OrdMap<SplitId, Arc<Split>>,
+    pub(crate) cancelled_splits: OrdMap<CollectionId, CancelledSplit>,
 }
 
 /// The highest allocated id of each kind. Ids start at 1.
@@ -135,6 +139,8 @@ impl ShardMap {
             migration_locks: OrdMap::new(),
             replica_history: ReplicaHistory::default(),
             recovery_history: RecoveryHistory::default(),
+            splits: OrdMap::new(),
+            cancelled_splits: OrdMap::new(),
         };
         let node_id = map.insert_node(join_token, location);
         map.metadata_group.voters = vec![map.allocate_replica(node_id)];
@@ -258,15 +264,16 @@ impl ShardMap {
     /// Whether this map is newer than the one that created `replica_id` and no longer contains
     /// it. Only then may the replica's files be deleted.
     pub fn is_replica_retired(&self, replica_id: ReplicaId) -> bool {
-        let mut members = (self.iter_shards().flat_map(|shard| shard.iter_members()))
-            .chain(self.metadata_group.iter_members())
-            .chain(
-                self.restores
-                    .values()
-                    .flat_map(|restore| restore.iter_replicas()),
-            );
         replica_id.0 <= self.last_ids.replica
-            && members.all(|member| member.replica_id != replica_id)
+            && (self.iter_replicas()).all(|member| member.replica_id != replica_id)
+    }
+
+    /// The members of all groups, and the founders of future ones.
+    pub(crate) fn iter_replicas(&self) -> impl Iterator<Item = Replica> {
+        (self.iter_shards().flat_map(|shard| shard.iter_members()))
+            .chain(self.metadata_group.iter_members())
+            .chain((self.restores.values()).flat_map(|restore| restore.iter_replicas()))
+            .chain((self.iter_preparing_founders()).map(|(_, _, founder)| founder))
     }
 
     /// Whether `node_id` was a member and has been removed or replaced.

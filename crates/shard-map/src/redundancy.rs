@@ -1,7 +1,7 @@
 //! Proves that the files of a former replica hold no write that the cluster lacks (G1). See
 //! `journal/decisions/deletion-needs-proof.md`.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
@@ -109,8 +109,10 @@ impl ShardMap {
         let is_deleted = (self.replica_history.tombstones).contains(&tombstone);
         let is_continued = !is_only_voter
             && self.has_ancestor_with_replica(origin)
-            && (self.get_shard(origin.global_shard_id))
-                .is_none_or(|shard| self.continues_lineage(shard, origin));
+            && match self.get_shard(origin.global_shard_id) {
+                Some(shard) => self.continues_lineage(shard, origin),
+                None => !self.has_recovered_successor(origin),
+            };
         origin.cluster_id == self.cluster_id && (is_deleted || is_continued)
     }
 
@@ -122,17 +124,30 @@ impl ShardMap {
                 .all(|&recovery_version| recovery_version <= version)
     }
 
-    /// Whether the shard exists, and has no majority on the members that `is_available` accepts.
+    /// Whether the shard, or else one of its children, exists and has no majority on the members that
+    /// `is_available` accepts.
     pub fn lacks_majority(
         &self,
         global_shard_id: GlobalShardId,
         is_available: impl Fn(NodeId) -> bool,
     ) -> bool {
-        self.get_shard(global_shard_id).is_some_and(|shard| {
+        let lacks_majority = |shard: &Arc<Shard>| {
             !is_majority(&shard.replicas, |voter| {
                 self.nodes.contains_key(&voter.node_id) && is_available(voter.node_id)
             })
-        })
+        };
+        match self.get_shard(global_shard_id) {
+            Some(shard) => lacks_majority(shard),
+            None => self.iter_child_shards(global_shard_id).any(lacks_majority),
+        }
+    }
+
+    /// Whether the shard of `origin`, which a split has replaced, or one of its children was recovered later.
+    fn has_recovered_successor(&self, origin: &ReplicaOrigin) -> bool {
+        let key = origin.global_shard_id;
+        self.get_recovery_version(key) > Some(origin.map_version)
+            || (self.iter_child_shards(key))
+                .any(|child| self.get_recovery_version(child.key).is_some())
     }
 
     fn has_ancestor_with_replica(&self, origin: &ReplicaOrigin) -> bool {

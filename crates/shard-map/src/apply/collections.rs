@@ -98,6 +98,7 @@ pub fn create_collection(
         vector_changes: None,
         probe_budgets: Default::default(),
         backup_schedule: None,
+        split_origin: None,
     };
     map.collections.insert(id, Arc::new(collection));
     map.collection_names.insert(name.to_owned(), id);

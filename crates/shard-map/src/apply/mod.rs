@@ -12,6 +12,7 @@ mod restrictions;
 mod schedules;
 mod size_limits;
 mod snapshots;
+mod splits;
 mod transfers;
 mod upgrade;
 mod vector_names;
@@ -40,6 +41,7 @@ pub fn apply_command(map: &ShardMap, command: &Command) -> Result<ShardMap> {
     next_map.version.0 += 1;
     dispatch_command(&mut next_map, command)?;
     next_map.record_gap(map);
+    splits::update_splits(&mut next_map, map);
     if let Err(violation) = check_changed_parts(&next_map, Some(map)) {
         panic!(
             "{violation} after {command:?} on map version {}",
@@ -50,6 +52,7 @@ pub fn apply_command(map: &ShardMap, command: &Command) -> Result<ShardMap> {
 }
 
 fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
+    splits::check_split_conflict(map, command)?;
     match command {
         Command::Guarded {
             command,
@@ -141,6 +144,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         } => names::update_aliases(map, operations, *rebind_version),
         Command::Operation(command) => operations::apply_operation(map, command),
         Command::Snapshot(command) => snapshots::apply_snapshot_command(map, command),
+        Command::Split(Tagged(command)) => splits::apply_split_command(map, command),
         Command::SetRestrictions {
             node_id,
             expected_version,

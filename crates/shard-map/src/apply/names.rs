@@ -57,18 +57,24 @@ pub fn delete_collection(
     let name = collection.name.clone();
     map.record_deletion(&collection);
     end_rebind(map, Some(rebind_version), &[collection_id])?;
-    map.collections.remove(&collection_id);
     map.collection_names.remove(&name);
-    map.minimum_map_versions.remove(&collection_id);
     remove_entries(&mut map.aliases, |id| *id == collection_id);
-    map.migration_locks.remove(&collection_id);
-    remove_entries(&mut map.queued_transfers, |request| {
-        request.global_shard_id.collection_id == collection_id
-    });
+    remove_collection(map, collection_id);
     let error = Error::NotFound(format!(
         "Collection `{name}` was deleted during the restore"
     ));
     abort_restores(map, |restore| restore.collection_id == collection_id, error)
+}
+
+/// No name may resolve to the collection.
+pub(super) fn remove_collection(map: &mut ShardMap, collection_id: CollectionId) {
+    map.collections.remove(&collection_id);
+    map.minimum_map_versions.remove(&collection_id);
+    map.migration_locks.remove(&collection_id);
+    map.cancelled_splits.remove(&collection_id);
+    remove_entries(&mut map.queued_transfers, |request| {
+        request.global_shard_id.collection_id == collection_id
+    });
 }
 
 pub fn update_aliases(

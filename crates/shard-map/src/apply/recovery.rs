@@ -99,6 +99,7 @@ pub fn create_recovered_map(
             });
         decide_voters(&mut map, global_shard_id, voters, losing_replica)?;
     }
+    super::splits::update_splits(&mut map, previous_map);
     check_invariants(&map).expect("a recovery preserves the invariants");
     Ok(map)
 }

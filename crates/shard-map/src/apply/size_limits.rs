@@ -9,8 +9,8 @@ use postcard::experimental::serialized_size;
 use serde::Serialize;
 
 use crate::{
-    Command, MigrationCommand, ShardMap, SnapshotCommand, VectorAction, VectorCommand,
-    apply_command,
+    Command, MigrationCommand, ShardMap, SnapshotCommand, SplitCommand, VectorAction,
+    VectorCommand, apply_command,
 };
 
 /// Fails if the result of `command` on `map` exceeds a limit. Only `Command::Guarded` enforces the
@@ -47,6 +47,7 @@ fn get_map_limit(command: &Command) -> Option<Limit> {
                 ..
             }),
         )
+        | Command::Split(Tagged(SplitCommand::Begin { .. }))
         | Command::UpdateAliases { .. }
         | Command::Snapshot(SnapshotCommand::PublishSnapshot { .. }) => {
             Some(limits::CATALOG_BYTE_COUNT)

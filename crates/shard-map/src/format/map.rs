@@ -7,11 +7,11 @@
 //! | 3 | The header, `v1`, `v2`, `v3` |
 //! | 4 | The header, then a `Tagged` of `v1`, `v2` and `v3` as `Compact` fields, and of `tagged` |
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use imbl::OrdMap;
 use liveshard_model::{
-    ClusterVersion, CollectionId, MapVersion, MigrationLock, RecoveryHistory,
+    ClusterVersion, CollectionId, MapVersion, MigrationLock, RecoveryHistory, SplitId,
     format::{Compact, Tagged, define_tagged_fields},
 };
 use serde::{
@@ -19,7 +19,7 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use crate::{ShardMap, redundancy::ReplicaHistory};
+use crate::{CancelledSplit, ShardMap, Split, redundancy::ReplicaHistory};
 
 /// No map has this version, so it distinguishes the later forms from that of cluster version 1.
 const VERSION_MARKER: MapVersion = MapVersion(0);
@@ -107,6 +107,8 @@ define_map_format! {
         migration_locks: OrdMap<CollectionId, MigrationLock>,
         recovery_history: RecoveryHistory,
         replica_history: ReplicaHistory,
+        splits: OrdMap<SplitId, Arc<Split>>,
+        cancelled_splits: OrdMap<CollectionId, CancelledSplit>,
     }
 }
 

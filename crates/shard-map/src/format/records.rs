@@ -43,6 +43,7 @@ define_format!(Collection {
         vector_changes: Option<crate::VectorChanges>,
         probe_budgets: BTreeMap<VectorName, crate::ProbeBudgets>,
         backup_schedule: Option<crate::BackupSchedule>,
+        split_origin: Option<crate::SplitOrigin>,
     }
 });
 

@@ -205,6 +205,7 @@ pub fn create_map(cluster_version: ClusterVersion) -> ShardMap {
         vector_changes: None,
         probe_budgets: Default::default(),
         backup_schedule: None,
+        split_origin: None,
     };
     map.collections = OrdMap::unit(COLLECTION_ID, collection.into());
     map.collection_names = OrdMap::unit("name".into(), COLLECTION_ID);

@@ -80,6 +80,7 @@ impl Planner<'_> {
         !self.observations.backoff_failure_counts.is_empty()
             || !self.map.queued_transfers.is_empty()
             || !self.map.restores.is_empty()
+            || !self.map.splits.is_empty()
             || self.map.iter_transfers().next().is_some()
     }
 

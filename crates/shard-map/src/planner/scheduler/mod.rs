@@ -92,6 +92,10 @@ impl<'a> Scheduler<'a> {
         for replica in planner.map.iter_shards().flat_map(|shard| &shard.replicas) {
             scheduler.edit_load(replica.node_id).replica_count += 1;
         }
+        let shard_keys = planner.map.iter_shards().map(|shard| shard.key);
+        (scheduler.busy_shards).extend(
+            shard_keys.filter(|key| planner.map.is_decided_split_parent(key.collection_id)),
+        );
         for transfer in planner.map.iter_transfers() {
             scheduler.busy_shards.insert(transfer.global_shard_id);
             if transfer.is_running() {
