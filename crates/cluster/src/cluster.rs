@@ -191,6 +191,12 @@ impl Cluster {
         Ok(outcome.version)
     }
 
+    /// The reachable node with the lowest id does the work that belongs to no particular node.
+    pub fn is_first_reachable_node(&self, map: &ShardMap) -> bool {
+        let mut lower_nodes = map.nodes.range(..self.get_node_id());
+        !lower_nodes.any(|(&id, _)| self.membership.transport.get_peer_status(id).is_reachable)
+    }
+
     async fn wait_for_committed_version(
         &self,
         version: MapVersion,

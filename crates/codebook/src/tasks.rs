@@ -33,6 +33,7 @@ async fn supervise_trainers(manager: Arc<CodebookManager>) {
             collection.shards[0]
                 .find_replica(manager.cluster.get_node_id())
                 .is_some()
+                && !map.is_collection_hidden(collection.id)
         });
         trainers = collections
             .map(|collection| {

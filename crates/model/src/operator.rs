@@ -108,6 +108,8 @@ pub struct ClusterOverview {
     /// The racks whose failure would leave the other nodes without the node majority.
     #[serde(default)]
     pub critical_racks: Vec<String>,
+    #[serde(default)]
+    pub splits: Vec<crate::SplitOverview>,
 }
 
 impl ClusterOverview {

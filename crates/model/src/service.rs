@@ -24,7 +24,7 @@ pub struct NameBinding {
 /// returns once it is durable on a majority, and every read is linearizable.
 #[async_trait]
 pub trait Service:
-    MigrationService + OperatorService + SnapshotService + Send + Sync + 'static
+    MigrationService + OperatorService + SnapshotService + SplitService + Send + Sync + 'static
 {
     /// Fails unless the node should receive requests. Clients without a key may read the reason.
     fn check_readiness(&self) -> Result<(), &'static str>;

@@ -125,15 +125,12 @@ pub(crate) async fn fence_change(
 }
 
 pub(crate) async fn delete_collection(catalog: &Catalog, name: &str, force: bool) -> Result<bool> {
-    let Some(&collection_id) = catalog
-        .cluster
-        .read_linearizable_map()
-        .await?
-        .collection_names
-        .get(name)
-    else {
+    let map = catalog.cluster.read_linearizable_map().await?;
+    let Some(&collection_id) = map.collection_names.get(name) else {
         return Ok(false);
     };
+    let lineage_id = map.collections[&collection_id].get_lineage_id();
+    drop(map);
     let create_command = |rebind_version| Command::DeleteCollection {
         collection_id,
         rebind_version,
@@ -150,11 +147,8 @@ pub(crate) async fn delete_collection(catalog: &Catalog, name: &str, force: bool
         Err(error @ Error::UnknownOutcome(_)) => Err(error),
         // A concurrent request deleted it.
         Err(_)
-            if !catalog
-                .cluster
-                .load_map()
-                .collections
-                .contains_key(&collection_id) =>
+            if (catalog.cluster.load_map().resolve_name(name))
+                .is_none_or(|collection| collection.get_lineage_id() != lineage_id) =>
         {
             Ok(false)
         }

@@ -14,6 +14,7 @@ mod service;
 mod settings;
 mod snapshot_service;
 mod space_monitor;
+mod splits;
 mod startup;
 mod status;
 mod vector_names;

@@ -28,6 +28,12 @@ impl OperatorService for Node {
                 transfer.plan.total_bytes = progress.total_byte_count;
             }
         }
+        let map = components.cluster.load_map();
+        for split in map.splits.values() {
+            overview
+                .splits
+                .push(components.reconciler.describe_split(&map, split).await);
+        }
         Ok(overview)
     }
 

@@ -181,7 +181,7 @@ async fn check_replicas(
 ) -> Result<(), Reason> {
     let (map, node_id) = (checker.cluster.load_map(), checker.cluster.get_node_id());
     let (mut lagging_keys, mut is_recovering, mut has_serving_replica) = (Vec::new(), false, false);
-    for shard in map.iter_shards() {
+    for shard in map.iter_visible_shards() {
         let Some(member) = shard.find_replica(node_id) else {
             continue;
         };

@@ -142,6 +142,7 @@ impl ShardReplica {
                 ArchiveChange::End(cursor.chain_id)
             }
             Some(_) => return None,
+            None if map.is_collection_hidden(key.collection_id) => return None,
             None => {
                 let schedule = map.find_backup_schedule(key.collection_id)?;
                 ArchiveChange::Start {

@@ -8,7 +8,7 @@ use liveshard_runtime::FileFormat;
 use liveshard_storage::Manifest;
 use serde::{Deserialize, Serialize};
 
-use crate::{restore_state::RestoreState, snapshot_hashes::SnapshotHashes};
+use crate::{restore_state::RestoreState, snapshot_hashes::SnapshotHashes, split::AppliedCutover};
 
 /// Version 2 appends the version offset. Version 3 appends it as an `Option`, and the tagged fields.
 /// A state is written in the lowest version that can hold it.
@@ -40,6 +40,11 @@ pub(crate) struct TaggedShardFields {
     pub source_hash: Option<ContentHash>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub archive_cursor: Option<ArchiveCursor>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cutover: Option<AppliedCutover>,
+    /// See `ChildStore::is_provisional`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
 }
 
 impl CheckpointState {

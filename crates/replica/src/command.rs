@@ -5,7 +5,7 @@ use liveshard_model::{Error, MapVersion, PointId, RestoreId, ShardSchema, Tagged
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchiveChange, SnapshotHashChange};
+use crate::{ArchiveChange, Cutover, SnapshotHashChange};
 
 /// The variant order is part of the stored format: append new variants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub enum ShardCommand {
     SetSchema(Tagged<ShardSchema>),
     /// Since cluster version 4. It is no write either.
     Archive(Tagged<ArchiveChange>),
+    /// Since cluster version 4. No write follows it, and the children start from the state at this entry.
+    Split(Tagged<Cutover>),
 }
 
 impl ShardCommand {

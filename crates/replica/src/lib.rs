@@ -12,6 +12,7 @@ mod schema;
 mod shard_replica;
 mod shard_table;
 mod snapshot_hashes;
+mod split;
 mod state_machine;
 
 pub use archive::{ArchiveChange, CommandKind, CommandStamp};
@@ -22,3 +23,4 @@ pub use schema::is_schema_outdated;
 pub use shard_replica::{ShardReplica, to_member};
 pub use shard_table::ShardTable;
 pub use snapshot_hashes::SnapshotHashChange;
+pub use split::{ChildStore, Cutover, Derivation, ParentFork};

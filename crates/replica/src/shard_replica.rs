@@ -19,11 +19,11 @@ use liveshard_replication::{
 };
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Collection, Replica, Shard};
-use liveshard_storage::{IndexTargets, Manifest, ReplicaStore, StorageContext};
-use parking_lot::Mutex;
+use liveshard_storage::{Manifest, ReplicaStore, StorageContext};
+use tokio::sync::SetOnce;
 
 use crate::{
-    ShardResponse,
+    ChildStore, Cutover, ShardResponse,
     checkpoint_state::{CheckpointState, TaggedShardFields},
     input_check::check_command_inputs,
     restore_state::RestoreState,
@@ -35,12 +35,10 @@ const MAX_VERSION_OFFSET: u64 = 1 << 62;
 
 pub struct ShardReplica {
     key: GlobalShardId,
-    state: Arc<ShardState>,
+    pub(crate) state: Arc<ShardState>,
     group: Group,
     /// Caches `GroupStatus::has_caught_up`, which every read tests.
     has_caught_up: AtomicBool,
-    /// The store's targets, and the version of the newest map that confirmed them.
-    index_targets: Mutex<(MapVersion, Option<IndexTargets>)>,
 }
 
 pub fn to_member(replica: Replica) -> Member {
@@ -50,7 +48,7 @@ pub fn to_member(replica: Replica) -> Member {
     }
 }
 
-async fn find_max_version(store: &ReplicaStore) -> u64 {
+pub(crate) async fn find_max_version(store: &ReplicaStore) -> u64 {
     let view = store.load_view();
     let scan_rows = move || {
         view.get_live_rows()
@@ -87,7 +85,13 @@ pub(crate) async fn load_state(
         snapshot_hashes: checkpoint_state.tagged_fields.snapshot_hashes.into(),
         source_hash: checkpoint_state.tagged_fields.source_hash,
         archive_cursor: checkpoint_state.tagged_fields.archive_cursor.into(),
-        version_offset,
+        version_offset: SetOnce::new_with(version_offset),
+        cutover: checkpoint_state.tagged_fields.cutover.into(),
+        feeds: Default::default(),
+        has_initial_state: SetOnce::new_with(
+            (!checkpoint_state.tagged_fields.is_provisional).then_some(true),
+        ),
+        index_targets: Default::default(),
     };
     Ok((Arc::new(state), checkpoint_state.replication_state))
 }
@@ -140,6 +144,16 @@ impl ShardReplica {
         // A restored group inherits every fence of the group that it replaced (G2).
         let (state, replication_state) =
             load_state(store, shard.restored_version.unwrap_or_default()).await?;
+        Self::start_with_state(replication, shard, replica, state, replication_state).await
+    }
+
+    pub(crate) async fn start_with_state(
+        replication: &Replication,
+        shard: &Shard,
+        replica: Replica,
+        state: Arc<ShardState>,
+        replication_state: Option<Bytes>,
+    ) -> Result<Self> {
         let initial_state = match replication_state {
             Some(replication_state) => InitialState::Checkpoint { replication_state },
             None => InitialState::Founding {
@@ -164,7 +178,6 @@ impl ShardReplica {
             state,
             group,
             has_caught_up: AtomicBool::new(false),
-            index_targets: Mutex::default(),
         })
     }
 
@@ -199,6 +212,16 @@ impl ShardReplica {
             RestoreState::Sealed(id) => Some(id),
             _ => None,
         }
+    }
+
+    /// Returns the latest `ShardCommand::Split` that the replica has applied.
+    pub fn get_cutover(&self) -> Option<Cutover> {
+        Some((*self.state.cutover.lock())?.cutover)
+    }
+
+    /// False while the replica of a child could restart only from its parent or from a peer.
+    pub fn has_own_checkpoint(&self) -> bool {
+        ChildStore::is_provisional(self.get_store().get_checkpoint().get_manifest()) == Ok(false)
     }
 
     /// Whether the shard was restored from, or has logged, a snapshot with `manifest_hash`.
@@ -275,22 +298,6 @@ impl ShardReplica {
     /// Makes the store build the indexes that `collection` has in `map_version`, unless a newer
     /// map has already been applied.
     pub fn update_index_targets(&self, map_version: MapVersion, collection: &Collection) {
-        let codebooks = collection.codebooks.iter();
-        let targets = IndexTargets {
-            payload_schema: collection.config.payload_schema.clone(),
-            codebooks: codebooks
-                .map(|(name, codebook)| (name.clone(), codebook.hash))
-                .collect(),
-        };
-        let (applied_version, applied_targets) = &mut *self.index_targets.lock();
-        if map_version <= *applied_version {
-            return;
-        }
-        *applied_version = map_version;
-        if applied_targets.as_ref() != Some(&targets) {
-            self.state
-                .store
-                .set_index_targets(applied_targets.insert(targets).clone());
-        }
+        self.state.update_index_targets(map_version, collection);
     }
 }

@@ -13,14 +13,17 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use liveshard_model::{ArchiveCursor, ContentHash, Error, MapVersion, Tagged};
 use liveshard_replication::StateMachine;
-use liveshard_storage::{ReplicaStore, ShardWrite, WriteOutcome};
+use liveshard_shard_map::Collection;
+use liveshard_storage::{IndexTargets, ReplicaStore, ShardWrite, WriteOutcome};
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 
 use crate::{
-    CommandStamp, ShardCommand, ShardResponse,
+    ArchiveChange, CommandStamp, Cutover, ShardCommand, ShardResponse,
     checkpoint_state::{CheckpointState, TaggedShardFields},
     restore_state::RestoreState,
     snapshot_hashes::SnapshotHashes,
+    split::{AppliedCutover, CommandFeeds},
 };
 
 /// Vectors take less, and filters more.
@@ -31,30 +34,80 @@ pub(crate) struct ShardState {
     pub store: ReplicaStore,
     pub minimum_map_version: AtomicU64,
     pub restore_state: Mutex<RestoreState>,
-    pub version_offset: Option<u64>,
+    /// Unset in a group whose versions are its log indexes, and until a child has its initial state.
+    pub version_offset: SetOnce<u64>,
     pub snapshot_hashes: Mutex<SnapshotHashes>,
     pub source_hash: Option<ContentHash>,
     pub archive_cursor: Mutex<Option<ArchiveCursor>>,
+    /// The latest one. A metadata recovery can revert a split, and the shard then accepts writes again.
+    pub cutover: Mutex<Option<AppliedCutover>>,
+    pub feeds: CommandFeeds,
+    /// Unset while a child lacks the final state of its parent. It is false if the store was closed first.
+    pub has_initial_state: SetOnce<bool>,
+    /// The store's targets, and the version of the newest map that confirmed them.
+    pub index_targets: Mutex<(MapVersion, Option<IndexTargets>)>,
 }
 
 impl ShardState {
     pub(crate) fn to_point_version(&self, log_index: u64) -> u64 {
-        log_index + self.version_offset.unwrap_or(0)
+        log_index + self.version_offset.get().unwrap_or(&0)
     }
 
     pub(crate) fn get_minimum_map_version(&self) -> MapVersion {
         MapVersion(self.minimum_map_version.load(SeqCst))
     }
+
+    /// See `ShardReplica::update_index_targets`.
+    pub(crate) fn update_index_targets(&self, map_version: MapVersion, collection: &Collection) {
+        let (applied_version, applied_targets) = &mut *self.index_targets.lock();
+        if map_version <= *applied_version {
+            return;
+        }
+        *applied_version = map_version;
+        let codebooks = collection.codebooks.iter();
+        let targets = IndexTargets {
+            payload_schema: collection.config.payload_schema.clone(),
+            codebooks: codebooks
+                .map(|(name, codebook)| (name.clone(), codebook.hash))
+                .collect(),
+        };
+        if applied_targets.as_ref() != Some(&targets) {
+            (self.store).set_index_targets(applied_targets.insert(targets).clone());
+        }
+    }
+
+    /// Only the first entry of a split counts, so all its children get the same version offset.
+    fn apply_cutover(&self, index: u64, cutover: Cutover) {
+        (self.minimum_map_version).fetch_max(cutover.switched_version.0, SeqCst);
+        // Later writes are in other logs, so the chain must not claim any later time.
+        *self.archive_cursor.lock() = None;
+        let mut applied = self.cutover.lock();
+        if applied.is_none_or(|applied| applied.cutover.split_id < cutover.split_id) {
+            *applied = Some(AppliedCutover {
+                cutover,
+                point_version: self.to_point_version(index),
+            });
+        }
+    }
+
+    /// Whether a change in the map `version` is too late, because the children have inherited the state.
+    fn is_split_since(&self, version: MapVersion) -> bool {
+        (self.cutover.lock()).is_some_and(|applied| version < applied.cutover.switched_version)
+    }
 }
 
 /// A group with a version offset repeats no version. Its `read_index` lacks the offset until a
 /// loaded view has been written, and would then make every version ambiguous.
-fn mark_versions_as_unique(write: &mut ShardWrite) {
+pub(crate) fn mark_versions_as_unique(write: &mut ShardWrite) {
     match write {
         ShardWrite::ChangeVersions { read_index, .. } => *read_index = u64::MAX,
         ShardWrite::WithValueLimit(write) => mark_versions_as_unique(write),
         _ => {}
     }
+}
+
+fn create_initial_state_error() -> io::Error {
+    io::Error::other("the child does not have the final state of its parent")
 }
 
 pub(crate) struct ShardStateMachine(pub Arc<ShardState>);
@@ -102,7 +155,7 @@ impl ShardStateMachine {
                 if !has_stamp {
                     *self.0.archive_cursor.lock() = None;
                 }
-                if self.0.version_offset.is_some() {
+                if self.0.version_offset.initialized() {
                     mark_versions_as_unique(&mut write);
                 }
                 let outcome = self
@@ -131,10 +184,22 @@ impl ShardStateMachine {
                 change.apply_to_hashes(&mut self.0.snapshot_hashes.lock());
                 ShardResponse::Applied
             }
+            ShardCommand::Split(Tagged(cutover)) => {
+                self.0.apply_cutover(index, cutover);
+                ShardResponse::Applied
+            }
+            ShardCommand::SetSchema(Tagged(schema)) if self.0.is_split_since(schema.version) => {
+                ShardResponse::StaleMap { minimum_version }
+            }
             ShardCommand::SetSchema(Tagged(schema)) => {
                 (self.0.minimum_map_version).fetch_max(schema.version.0, SeqCst);
                 self.0.store.apply_schema(&schema);
                 ShardResponse::Applied
+            }
+            ShardCommand::Archive(Tagged(ArchiveChange::Start { cursor, .. }))
+                if self.0.is_split_since(cursor.start_version) =>
+            {
+                ShardResponse::StaleMap { minimum_version }
             }
             ShardCommand::Archive(Tagged(change)) => {
                 let version = change.apply_to_cursor(&mut self.0.archive_cursor.lock(), index);
@@ -157,10 +222,17 @@ impl ShardStateMachine {
 #[async_trait]
 impl StateMachine for ShardStateMachine {
     async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes> {
+        if !*self.0.has_initial_state.wait().await {
+            return Err(create_initial_state_error());
+        }
+        let encoded_command = command.clone();
         let (command, stamp) = self.decode_command(command).await?;
         let response = self
             .execute_command(index, command, stamp.is_some())
             .await?;
+        if let ShardResponse::Applied | ShardResponse::Skipped(_) = response {
+            self.0.feeds.publish_command(index, &encoded_command);
+        }
         Ok(postcard::to_stdvec(&response)
             .map_err(io::Error::other)?
             .into())
@@ -183,7 +255,7 @@ impl StateMachine for ShardStateMachine {
     }
 
     fn is_checkpoint_due(&self) -> bool {
-        self.0.store.is_checkpoint_due()
+        self.0.has_initial_state.get() == Some(&true) && self.0.store.is_checkpoint_due()
     }
 
     fn start_checkpoint(
@@ -191,15 +263,20 @@ impl StateMachine for ShardStateMachine {
         index: u64,
         replication_state: Bytes,
     ) -> BoxFuture<'static, io::Result<()>> {
+        if self.0.has_initial_state.get() != Some(&true) {
+            return std::future::ready(Err(create_initial_state_error())).boxed();
+        }
         let state = CheckpointState {
             minimum_map_version: self.0.get_minimum_map_version(),
             restore_state: *self.0.restore_state.lock(),
             replication_state: Some(replication_state),
-            version_offset: self.0.version_offset,
+            version_offset: self.0.version_offset.get().copied(),
             tagged_fields: TaggedShardFields {
                 snapshot_hashes: self.0.snapshot_hashes.lock().clone(),
                 source_hash: self.0.source_hash,
                 archive_cursor: *self.0.archive_cursor.lock(),
+                cutover: *self.0.cutover.lock(),
+                is_provisional: false,
             },
         };
         let checkpoint = self.0.store.start_checkpoint(index, state.to_bytes());

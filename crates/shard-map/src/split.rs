@@ -166,6 +166,10 @@ impl ShardMap {
             .is_some_and(|split| split.get_visible_id() != collection_id)
     }
 
+    pub fn iter_visible_shards(&self) -> impl Iterator<Item = &Arc<Shard>> {
+        (self.iter_shards()).filter(|shard| !self.is_collection_hidden(shard.key.collection_id))
+    }
+
     /// Whether the replicas of the collection must stay on their nodes, where children depend on them.
     pub fn is_decided_split_parent(&self, collection_id: CollectionId) -> bool {
         (self.find_split(collection_id)).is_some_and(|split| {

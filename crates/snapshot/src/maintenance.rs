@@ -4,10 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use liveshard_cluster::Cluster;
 use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{ShardMap, Snapshot, SnapshotCommand};
-use liveshard_transport::Transport;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -45,17 +43,11 @@ pub(crate) fn start_maintenance(
         .detach();
 }
 
-/// The reachable node with the lowest id does the work that belongs to no particular node.
-fn is_responsible(transport: &Transport, cluster: &Cluster, map: &ShardMap) -> bool {
-    let mut lower_nodes = map.nodes.range(..cluster.get_node_id());
-    !lower_nodes.any(|(&node_id, _)| transport.get_peer_status(node_id).is_reachable)
-}
-
 async fn drive_restores(restores: Arc<RestoreCoordinator>, majority: Arc<MajorityTimer>) {
     let (mut maps, mut tasks) = (restores.cluster.subscribe_map(), BTreeMap::new());
     loop {
         let map = maps.borrow_and_update().clone();
-        let is_driver = is_responsible(&restores.transport, &restores.cluster, &map);
+        let is_driver = restores.cluster.is_first_reachable_node(&map);
         tasks.retain(|id, _| is_driver && map.restores.contains_key(id));
         for (&id, restore) in map.restores.iter().filter(|_| is_driver) {
             let start_task = || {
@@ -117,7 +109,7 @@ async fn delete_abandoned_snapshots(
                 start_time,
                 OWNER_TIMEOUT,
             ) && majority.has_majority_for(OWNER_TIMEOUT)
-                && is_responsible(&snapshots.transport, &snapshots.cluster, map)
+                && snapshots.cluster.is_first_reachable_node(map)
         }
     };
     let find_abandoned_id = |map: &ShardMap| {

@@ -71,6 +71,21 @@ impl ShardWrite {
         }
     }
 
+    /// Removes the mentions of all other points. Each retained point gets the same change as before.
+    pub fn retain_points(&mut self, is_retained: &impl Fn(PointId) -> bool) {
+        match self {
+            Self::Upsert(points)
+            | Self::ConditionalUpsert { points, .. }
+            | Self::UpdateVectors { points, .. } => points.retain(|point| is_retained(point.id)),
+            Self::Change { ids, .. } => ids.retain(|&id| is_retained(id)),
+            Self::ChangeVersions { points, .. } => points.retain(|&(id, _)| is_retained(id)),
+            Self::Batch(writes) => {
+                (writes.iter_mut()).for_each(|write| write.retain_points(is_retained))
+            }
+            Self::WithValueLimit(write) => write.retain_points(is_retained),
+        }
+    }
+
     /// Whether the write only deletes points, and so stores no new records.
     pub fn is_deletion(&self) -> bool {
         match self {

@@ -28,6 +28,17 @@ pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<GlobalShardId, Re
                     condition => condition,
                 },
             },
+            // The parent has the data of this child, and must have a quorum before the child can serve.
+            None if !open_errors.contains_key(&member.replica_id)
+                && let Some((_, parent)) = map.find_parent_shard(shard.key)
+                && let Some(parent) = context.find_replica(parent.key) =>
+            {
+                ReplicaReport {
+                    size_bytes: 0,
+                    condition: get_replica_condition(context, &parent)
+                        .max(ReplicaCondition::CatchingUp),
+                }
+            }
             None => {
                 let has_log = (context.replication.get_purged_index(member.replica_id)).is_some();
                 let condition = match open_errors.get(&member.replica_id) {

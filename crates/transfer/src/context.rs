@@ -17,7 +17,7 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::{SnapshotSources, staging::Staging, write_limits::WriteLimits};
+use crate::{SnapshotSources, split::ChildReport, staging::Staging, write_limits::WriteLimits};
 
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -39,6 +39,10 @@ pub(crate) struct Context {
     pub verified_drop_ids: Mutex<BTreeSet<TransferId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.
     pub reinstall_permits: Semaphore,
+    /// The replicas that are being derived from their parents.
+    pub child_reports: Mutex<BTreeMap<ReplicaId, ChildReport>>,
+    /// One permit, for a child that still has the points of its siblings.
+    pub child_permit: Semaphore,
     pub peer_permits: DownloadPermits,
     /// Separate from `peer_permits`, because a read of a hung store keeps its permits.
     pub backup_store_permits: DownloadPermits,

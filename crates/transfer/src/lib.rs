@@ -25,6 +25,7 @@ mod scrub_schedule;
 mod shard_recovery;
 mod snapshot_scrub;
 mod snapshot_sources;
+mod split;
 mod staging;
 mod stalls;
 mod supervisor;

@@ -67,9 +67,17 @@ impl<'a> OriginRecorder<'a> {
             .get_group()
             .get_status()
             .effective_configuration;
-        // A sealed replica has no write.
+        // A sealed replica has no write, and the children of a retired parent have all of its writes.
+        let is_split = self.replica.get_cutover().is_some()
+            && (self
+                .context
+                .cluster
+                .load_map()
+                .get_shard(self.replica.get_key()))
+            .is_none();
         let is_only_voter = configuration.list_voters().eq([to_member(self.member)])
-            && self.replica.get_seal().is_none();
+            && self.replica.get_seal().is_none()
+            && !is_split;
         if self.is_stored_as_only_voter.take() != Some(is_only_voter) {
             self.files.set_only_voter(is_only_voter).await?;
         }

@@ -10,12 +10,13 @@ use arc_swap::{ArcSwap, Guard};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use liveshard_cluster::Cluster;
 use liveshard_model::{
-    ContentHash, Error, GlobalShardId, NodeId, RecoveryOutcome, ReplicaId, Result, TransferId,
-    TransferProgress,
+    ContentHash, Error, GlobalShardId, NodeId, RecoveryOutcome, ReplicaId, Result, SplitOverview,
+    TransferId, TransferProgress,
 };
 use liveshard_replica::ShardTable;
 use liveshard_replication::Replication;
 use liveshard_runtime::{Executor, Runtime, Task};
+use liveshard_shard_map::{ShardMap, Split, SplitStage};
 use liveshard_storage::{StorageContext, StoredCodebook};
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -33,7 +34,7 @@ use crate::{
     peer::{PeerSource, fetch_codebook_descriptor, start_server},
     restore::RestoreInstaller,
     scrub::scrub_files,
-    shard_recovery,
+    shard_recovery, split,
     staging::Staging,
     stalls::abort_stalled_installs,
     supervisor::Supervisor,
@@ -70,6 +71,8 @@ impl Reconciler {
             verified_drop_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
+            child_reports: Mutex::default(),
+            child_permit: Semaphore::new(1),
             peer_permits: DownloadPermits::new(&runtime),
             backup_store_permits: DownloadPermits::new(&runtime),
             write_limits: WriteLimits::new(runtime.get_available_memory_bytes()),
@@ -78,6 +81,7 @@ impl Reconciler {
         start_write_limits(&context);
         drop_verification::register_handler(&context);
         shard_recovery::register_handler(&context);
+        split::register_handler(&context);
         let reporter = context.clone();
         (context.cluster).set_report_source(move || describe_replicas(&reporter));
         runtime
@@ -88,6 +92,9 @@ impl Reconciler {
             .detach();
         runtime
             .spawn_task(abort_stalled_installs(context.clone()))
+            .detach();
+        runtime
+            .spawn_task(split::drive_splits(context.clone()))
             .detach();
         Self(context)
     }
@@ -154,6 +161,11 @@ impl Reconciler {
         entries.collect()
     }
 
+    /// Collects the progress of `split` from the nodes of its children.
+    pub async fn describe_split(&self, map: &ShardMap, split: &Split) -> SplitOverview {
+        split::describe_split(&self.0, map, split).await
+    }
+
     /// Copies the codebook `hash` from the node `source` into the codebook store.
     pub async fn fetch_codebook(
         &self,
@@ -192,7 +204,18 @@ fn start_supervisors(
 ) -> Arc<Supervision> {
     let (runtime, map) = (&context.runtime, context.cluster.load_map());
     let mut stagings = context.stagings.lock();
-    for (collection, shard, member) in map.iter_node_members(context.cluster.get_node_id()) {
+    let node_id = context.cluster.get_node_id();
+    let undecided_children = Vec::from_iter(
+        (map.splits
+            .values()
+            .filter(|split| split.stage == SplitStage::Preparing))
+        .map(|split| Arc::new(split.create_child(&map.collections[&split.parent_id]))),
+    );
+    let founders = undecided_children.iter().flat_map(|child| {
+        (child.shards.iter())
+            .filter_map(move |shard| Some((child, shard, shard.find_replica(node_id)?)))
+    });
+    for (collection, shard, member) in map.iter_node_members(node_id).chain(founders) {
         let replica_id = member.replica_id;
         if let Entry::Vacant(entry) = stagings.entry(replica_id) {
             let staging = entry.insert(Arc::new(Staging::new(runtime.clone(), replica_id)));

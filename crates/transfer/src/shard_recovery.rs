@@ -4,6 +4,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use liveshard_model::{Error, GlobalShardId, MapVersion, NodeId, RecoveryOutcome, Result};
 use liveshard_replication::{LogId, LogSummary};
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, NodeState, RecoverySource, Replica, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,18 @@ async fn inspect_replica(
         .get_disk()
         .has_path(staging.get_replica_directory())
         .await?;
+    let is_derived = (context
+        .cluster
+        .load_map()
+        .find_parent_shard(global_shard_id))
+    .is_some_and(|(_, parent)| context.find_replica(parent.key).is_some());
+    if is_derived {
+        return Err(Error::Unavailable(format!(
+            "Peer {} is still deriving shard {} from the shard that was split. Repeat the request",
+            context.cluster.get_node_id(),
+            global_shard_id.shard_id
+        )));
+    }
     Ok(if has_files {
         ReplicaCondition::NotOpen
     } else {
@@ -112,7 +125,43 @@ async fn inspect_replica(
     })
 }
 
+/// The child of a running split needs the cutover of its parent, so that is recovered first.
 pub(crate) async fn recover_shard(
+    context: &Context,
+    global_shard_id: GlobalShardId,
+    source_node_id: Option<NodeId>,
+    accepts_data_loss: bool,
+) -> Result<RecoveryOutcome> {
+    let map = context.cluster.load_map();
+    let is_reachable = |node_id| context.cluster.is_node_reachable(node_id);
+    let parent = (map
+        .find_parent_shard(global_shard_id)
+        .map(|(_, parent)| parent))
+    .filter(|parent| map.lacks_majority(parent.key, is_reachable));
+    let Some(parent) = parent else {
+        return recover_group(context, global_shard_id, source_node_id, accepts_data_loss).await;
+    };
+    let parent_outcome =
+        recover_group(context, parent.key, source_node_id, accepts_data_loss).await?;
+    let mut backoff = Backoff::for_background().with_timeout(ELECTION_TIMEOUT);
+    loop {
+        match recover_group(context, global_shard_id, source_node_id, true).await {
+            // The survivors are finishing their children.
+            Err(Error::Unavailable(_)) if !backoff.is_expired() => backoff.wait_for_retry().await,
+            result => {
+                let mut outcome = result?;
+                outcome
+                    .removed_node_ids
+                    .extend(parent_outcome.removed_node_ids);
+                outcome.removed_node_ids.sort();
+                outcome.removed_node_ids.dedup();
+                return Ok(outcome);
+            }
+        }
+    }
+}
+
+async fn recover_group(
     context: &Context,
     global_shard_id: GlobalShardId,
     source_node_id: Option<NodeId>,

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, future::pending, sync::Arc};
 
 use liveshard_model::{Error, Result};
-use liveshard_replica::{ShardReplica, ShardTable};
+use liveshard_replica::{ChildStore, ShardReplica, ShardTable};
 use liveshard_replication::Group;
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Collection, Replica, Shard, ShardMap};
@@ -19,6 +19,7 @@ use crate::{
     origin_recorder::OriginRecorder,
     peer::Target,
     repair::{repair_files, repair_records},
+    split::{ChildBuilder, complete_cutover},
     staging::Staging,
     unlogged_transfers::detect_unlogged_transfers,
 };
@@ -34,6 +35,7 @@ pub(crate) struct Supervisor {
     member: Replica,
     staging: Arc<Staging>,
     installer: Installer,
+    child_builder: ChildBuilder,
     running_replica: Option<Arc<ShardReplica>>,
     /// The term of the running replica at the start of its latest checkpoint copy.
     staging_term: u64,
@@ -53,6 +55,7 @@ impl Supervisor {
         };
         Self {
             installer: Installer::new(context.clone(), target, staging.clone()),
+            child_builder: ChildBuilder::new(context.clone(), shard.key, member, staging.clone()),
             context,
             collection,
             shard,
@@ -71,12 +74,14 @@ impl Supervisor {
             map.get_shard(global_shard_id)
                 .and_then(|shard| shard.find_member(member.node_id))
                 != Some(member)
+                && (map.iter_preparing_founders()).all(|(.., founder)| founder != member)
         };
         tokio::select! {
             biased;
             _ = cluster.wait_for_map(is_retired) => {}
             never = self.maintain_replica() => match never {},
         }
+        self.child_builder.stop_child().await;
         let replica = self.running_replica.clone();
         self.stop_replica().await;
         if let Some(replica) = replica {
@@ -117,11 +122,33 @@ impl Supervisor {
     /// Opens the replica, starts its group and publishes it. Fails with `Error::NotFound` if it has
     /// no files and must be copied from another replica.
     async fn start_replica(&mut self, is_cache_cold: bool) -> Result<Arc<ShardReplica>> {
+        let replica = match self.child_builder.build_child().await {
+            Some(replica) => self.running_replica.insert(replica).clone(),
+            None => self.open_replica(is_cache_cold).await?,
+        };
+        self.context
+            .runtime
+            .pass_failpoint("transfer.publish")
+            .await;
+        self.context.table.rcu(|table| {
+            let mut table = ShardTable::clone(table);
+            // A retired replica of the same shard may still be stopping. It has a lower id.
+            let entry = table
+                .entry(self.shard.key)
+                .or_insert_with(|| replica.clone());
+            if entry.get_group().get_member().replica_id < self.member.replica_id {
+                *entry = replica.clone();
+            }
+            table
+        });
+        Ok(replica)
+    }
+
+    async fn open_replica(&mut self, is_cache_cold: bool) -> Result<Arc<ShardReplica>> {
         let Context {
             runtime,
             replication,
             storage,
-            table,
             ..
         } = &*self.context;
         runtime.pass_failpoint("transfer.open_replica").await;
@@ -144,6 +171,10 @@ impl Supervisor {
             }
             result => result?,
         };
+        if ChildStore::is_provisional(store.get_checkpoint().get_manifest())? {
+            store.close_store().await;
+            return Err(Error::NotFound("the parent of the replica is gone".into()));
+        }
         if self.installer.is_transfer_target() {
             // The leader enters the joint configuration as soon as the started learner catches up.
             if is_cache_cold {
@@ -157,18 +188,6 @@ impl Supervisor {
         self.installer.record_start();
         let mut recorder = OriginRecorder::new(&self.context, &replica, self.member);
         recorder.record_current_state().await;
-        runtime.pass_failpoint("transfer.publish").await;
-        table.rcu(|table| {
-            let mut table = ShardTable::clone(table);
-            // A retired replica of the same shard may still be stopping. It has a lower id.
-            let entry = table
-                .entry(self.shard.key)
-                .or_insert_with(|| replica.clone());
-            if entry.get_group().get_member().replica_id < self.member.replica_id {
-                *entry = replica.clone();
-            }
-            table
-        });
         Ok(replica)
     }
 
@@ -239,6 +258,7 @@ impl Supervisor {
             biased;
             never = recorder.follow_changes() => match never {},
             never = detect_unlogged_transfers(&context, replica) => match never {},
+            never = complete_cutover(&context, replica) => match never {},
             never = follow_map(&context, replica) => match never {},
             never = verify_during_drops(&context, replica) => match never {},
             never = repair_files(&context, target, replica.get_store(), &needs_checkpoint) => match never {},

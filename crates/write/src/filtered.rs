@@ -78,7 +78,7 @@ impl FilteredWrite {
         }
     }
 
-    /// Continues `previous`, whose filter was bound to another schema. Its matches are tested again.
+    /// Continues `previous`, whose filter was bound to another schema or whose shard was split. Its matches are tested again.
     pub fn copy_progress(&mut self, previous: &Self) {
         self.start = previous.start;
         self.matches = previous.matches.iter().map(|&(id, _)| (id, None)).collect();

@@ -17,7 +17,7 @@ use crate::{
     coordinator::WriteCoordinator,
     filtered::{FilteredChange, FilteredWrite},
     limit_check::{check_limits, has_large_update_filter},
-    steps::{PendingWork, Step, is_atomic},
+    steps::{PendingWork, Step, is_atomic, remove_applied_steps},
 };
 
 const MAX_CONCURRENT_SHARDS: usize = 256;
@@ -47,7 +47,7 @@ pub(crate) async fn plan_write(
     Ok(work)
 }
 
-/// Prepares the remaining `work` of `request` for a newer map of the same collection.
+/// Prepares the remaining `work` of `request` for a newer map of the same collection, which may have been split.
 pub(crate) async fn update_plan(
     coordinator: &WriteCoordinator,
     resolved: &ResolvedCollection,
@@ -58,18 +58,16 @@ pub(crate) async fn update_plan(
     if !work.is_outdated(resolved) {
         return Ok(());
     }
-    // The division into steps does not depend on the schema.
     let initial_bytes = get_reserved_bytes();
     let (mut new_work, _) = plan_steps(coordinator, resolved, request.clone()).await?;
+    let children_per_shard =
+        resolved.collection.config.shard_count / work.collection.config.shard_count;
     new_work.steps.retain(|shard_id, new_steps| {
-        let Some(steps) = work.steps.get(shard_id) else {
-            return false;
-        };
-        new_steps.drain(..new_steps.len() - steps.len());
-        if let (Step::Filtered(new_write), Step::Filtered(write)) = (&mut new_steps[0], &steps[0]) {
-            new_write.copy_progress(write);
+        match work.steps.get(&ShardId(shard_id.0 / children_per_shard)) {
+            Some(steps) => remove_applied_steps(new_steps, steps),
+            None => new_steps.clear(),
         }
-        true
+        !new_steps.is_empty()
     });
     *work = new_work;
     release_memory_above(initial_bytes);

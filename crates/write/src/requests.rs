@@ -90,7 +90,7 @@ pub async fn write_points(
         let error = CollectionError::StaleMap { minimum_version };
         let next_resolved = refresh_collection(&coordinator.reader, name, &resolved, error).await;
         let next_resolved = next_resolved.map_err(mark_as_partial)?;
-        if next_resolved.collection.id != resolved.collection.id {
+        if next_resolved.collection.get_lineage_id() != resolved.collection.get_lineage_id() {
             return Err(mark_as_partial(Error::Unavailable(format!(
                 "`{name}` was bound to another collection during the write"
             ))));

@@ -33,6 +33,30 @@ pub(crate) fn is_atomic(work: &PendingWork) -> bool {
     matches!((steps.next(), steps.next()), (Some(Step::Write(_)), None))
 }
 
+/// Removes from `new_steps` what precedes `pending_steps`. Both are of one request, and the shard of
+/// `pending_steps` contains that of `new_steps`.
+///
+/// Every shard has every `Step::Filtered`, with at most one `Step::Write` before, between and after them.
+pub(crate) fn remove_applied_steps(new_steps: &mut VecDeque<Step>, pending_steps: &VecDeque<Step>) {
+    let count_filtered = |steps: &VecDeque<Step>| {
+        (steps
+            .iter()
+            .filter(|step| matches!(step, Step::Filtered(_))))
+        .count()
+    };
+    for _ in count_filtered(pending_steps)..count_filtered(new_steps) {
+        while let Some(Step::Write(_)) = new_steps.pop_front() {}
+    }
+    if let Some(Step::Filtered(write)) = pending_steps.front() {
+        if let Some(Step::Write(_)) = new_steps.front() {
+            new_steps.pop_front();
+        }
+        if let Some(Step::Filtered(new_write)) = new_steps.front_mut() {
+            new_write.copy_progress(write);
+        }
+    }
+}
+
 impl PendingWork {
     /// Whether a step on `shard_id` does more than delete.
     pub fn has_growth(&self, shard_id: ShardId) -> bool {
@@ -45,7 +69,8 @@ impl PendingWork {
     /// Whether the request must be validated and planned again for `resolved`.
     pub fn is_outdated(&self, resolved: &ResolvedCollection) -> bool {
         let (config, new_config) = (&self.collection.config, &resolved.collection.config);
-        config.vectors != new_config.vectors
+        self.collection.id != resolved.collection.id
+            || config.vectors != new_config.vectors
             || self.has_filter && config.payload_schema != new_config.payload_schema
     }
 }

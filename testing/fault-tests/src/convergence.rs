@@ -72,6 +72,7 @@ impl TestCluster {
             "unfinished restores {:?}",
             Vec::from_iter(map.restores.keys())
         );
+        require!(map.splits.is_empty(), "unfinished {:?}", map.splits);
         for (id, snapshot) in &map.snapshots {
             require!(snapshot.publication.is_some(), "unfinished snapshot {id}");
         }

@@ -14,7 +14,7 @@ pub(super) fn build_overview(
     disk_waits: Vec<DiskWait>,
 ) -> ClusterOverview {
     let (mut shards, mut placement_problems) = (Vec::new(), Vec::new());
-    for shard in planner.map.iter_shards() {
+    for shard in planner.map.iter_visible_shards() {
         let problem = describe_problem(planner, shard);
         shards.push(ShardOverview {
             collection_name: get_collection_name(planner, shard.key),
@@ -49,6 +49,7 @@ pub(super) fn build_overview(
         majority_loss: None,
         quorum_loss: None,
         critical_racks: planner.map.list_critical_racks(),
+        splits: Vec::new(),
     }
 }
 

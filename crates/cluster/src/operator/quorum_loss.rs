@@ -20,7 +20,7 @@ pub(super) fn describe_loss(
             METADATA_RECOVERY.1,
         )
     } else {
-        let (shard, node_ids) = (map.iter_shards()).find_map(|shard| {
+        let (shard, node_ids) = (map.iter_visible_shards()).find_map(|shard| {
             Some((
                 shard,
                 find_absent_majority(&[shard.list_node_ids()], &is_reachable)?,

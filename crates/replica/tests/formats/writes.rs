@@ -65,6 +65,10 @@ fn commands_have_their_golden_bytes() {
             added_versions: [("a".into(), MapVersion(6))].into(),
         })),
         ShardCommand::Archive(Tagged(ArchiveChange::End(ChainId(8)))),
+        ShardCommand::Split(Tagged(liveshard_replica::Cutover {
+            split_id: MapVersion(9),
+            switched_version: MapVersion(10),
+        })),
     ]);
     let names = ["name".into()].into();
     assert_golden_value(

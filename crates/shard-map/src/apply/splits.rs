@@ -180,6 +180,7 @@ pub(super) fn check_split_conflict(map: &ShardMap, command: &Command) -> Result<
         | Command::DeleteCollection { collection_id, .. }
         | Command::Migration(collection_id, _)
         | Command::Vector(collection_id, _)
+        | Command::Schedule(collection_id, _)
         | Command::Split(Tagged(SplitCommand::Begin { collection_id, .. })) => {
             (*collection_id, map.is_collection_hidden(*collection_id))
         }

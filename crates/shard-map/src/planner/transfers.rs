@@ -262,7 +262,7 @@ impl Planner<'_> {
     }
 
     /// The size of the shard, plus 10% for the writes and merges during its transfer.
-    pub(super) fn estimate_required_bytes(&self, global_shard_id: GlobalShardId) -> u64 {
+    pub fn estimate_required_bytes(&self, global_shard_id: GlobalShardId) -> u64 {
         let byte_count = self.observations.shard_byte_counts.get(&global_shard_id);
         byte_count.map_or(0, |byte_count| byte_count + byte_count / 10)
     }

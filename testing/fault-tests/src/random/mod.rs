@@ -15,6 +15,7 @@ mod remedies;
 mod removals;
 mod restore_writes;
 mod snapshots;
+mod splits;
 mod stalls;
 mod supervisor;
 mod unmounted_disks;
@@ -46,6 +47,7 @@ const TRAINED_POINT_COUNT: u64 = 2048;
 const FIRST_FENCE_CHECK_SEED: u64 = 1000;
 const FIRST_VECTOR_CHECK_SEED: u64 = 2000;
 const FIRST_FLOOD_SEED: u64 = 3000;
+const FIRST_SPLIT_SEED: u64 = 100_000;
 /// The steps of a transfer that can take minutes.
 const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
     "transfer.create_checkpoint",
@@ -90,6 +92,7 @@ struct Scenario {
     writes_during_restores: bool,
     changes_vector_names: bool,
     floods_writes: bool,
+    splits_shards: bool,
 }
 
 impl Scenario {
@@ -117,6 +120,7 @@ impl Scenario {
             writes_during_restores: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 2,
             changes_vector_names: seed >= FIRST_VECTOR_CHECK_SEED && seed % 5 == 3,
             floods_writes: seed >= FIRST_FLOOD_SEED && seed % 5 == 4,
+            splits_shards: seed >= FIRST_SPLIT_SEED,
         }
     }
 }
@@ -268,7 +272,7 @@ impl Run {
         };
         tokio::join!(
             join_all((0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())),
-            self.send_operator_requests(),
+            futures::future::join(self.send_operator_requests(), self.split_shards()),
             self.check_alias_swaps(),
             self.check_recreated_collection(),
             self.check_snapshots(),

@@ -12,5 +12,6 @@ mod rebuilds;
 mod resources;
 mod routing;
 mod scenario;
+mod splits;
 mod stalls;
 mod writes;

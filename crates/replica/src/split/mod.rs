@@ -1,0 +1,27 @@
+//! Derives the children of a split from a local replica of their parent. See
+//! `journal/decisions/online-split.md`.
+
+mod child;
+mod derivation;
+mod feed;
+
+pub use child::ChildStore;
+pub use derivation::{Derivation, ParentFork};
+pub(crate) use feed::CommandFeeds;
+use liveshard_model::{MapVersion, SplitId};
+use serde::{Deserialize, Serialize};
+
+/// The content of `ShardCommand::Split`. It is stored by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cutover {
+    pub split_id: SplitId,
+    /// The first map in which no name resolves to the shard. It becomes the minimum map version.
+    pub switched_version: MapVersion,
+}
+
+/// A cutover with the point version of its entry. It is stored by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AppliedCutover {
+    pub cutover: Cutover,
+    pub point_version: u64,
+}

@@ -1,0 +1,367 @@
+//! Builds one replica of a child from the replica of its parent on the same node.
+//!
+//! Nothing that it writes is used after a restart. The parent keeps the data until the child's group
+//! has taken a checkpoint, so every attempt starts again from the parent's current files.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::try_join};
+use liveshard_model::{Error, GlobalShardId, Result, SpaceLevel};
+use liveshard_replica::{ChildStore, Derivation, ParentFork, ShardReplica, to_member};
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{Replica, Shard, ShardMap, Split, SplitCommand, SplitStage};
+use liveshard_storage::{MANIFEST_FILE_NAME, Manifest, ReplicaStore};
+use tokio::time::{sleep, timeout};
+
+use super::reports::{ChildPhase, ChildReport};
+use crate::{context::Context, origin_recorder::OriginRecorder, staging::Staging};
+
+/// The backlog of a child may take this fraction of the available memory.
+const BACKLOG_MEMORY_DIVISOR: u64 = 8;
+/// An undecided split is cancelled after this many consecutive failures, if they span `FAILURE_TIMEOUT`.
+const MAX_FAILURE_COUNT: u32 = 4;
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(6);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A child that leads its group gives that up if its parent has not reached the cutover by this time.
+const HANDOVER_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct ChildBuilder {
+    context: Arc<Context>,
+    key: GlobalShardId,
+    member: Replica,
+    staging: Arc<Staging>,
+    /// Open from the start of an attempt until the child is complete.
+    store: Option<ChildStore>,
+}
+
+impl ChildBuilder {
+    pub fn new(
+        context: Arc<Context>,
+        key: GlobalShardId,
+        member: Replica,
+        staging: Arc<Staging>,
+    ) -> Self {
+        Self {
+            context,
+            key,
+            member,
+            staging,
+            store: None,
+        }
+    }
+
+    /// Returns the running replica once its parent has applied the cutover. Returns `None` if the replica
+    /// has its own files or needs those of a peer. After a cancellation, call `stop_child`.
+    pub async fn build_child(&mut self) -> Option<Arc<ShardReplica>> {
+        let (mut backoff, mut failure_count) = (Backoff::for_background(), 0);
+        while let Some((split, parent_key, parent_member)) =
+            self.find_source(&self.context.cluster.load_map())
+        {
+            let parent = (self.context.find_replica(parent_key))
+                .filter(|parent| parent.get_group().get_member() == to_member(parent_member));
+            let result = match (self.has_own_state().await, parent) {
+                (Ok(true), _) => {
+                    // The cached map of a restarted node can predate the decision.
+                    let cluster = &self.context.cluster;
+                    cluster
+                        .wait_for_map(|map| map.get_shard(self.key).is_some())
+                        .await;
+                    break;
+                }
+                (Ok(false), Some(parent)) => self.derive_from_parent(&split, parent).await,
+                (Ok(false), None) => {
+                    sleep(POLL_INTERVAL).await;
+                    continue;
+                }
+                (Err(error), _) => Err(error),
+            };
+            let error = match result {
+                Ok(replica) => {
+                    self.store = None;
+                    self.stop_child().await;
+                    return Some(replica);
+                }
+                Err(error) => error,
+            };
+            tracing::warn!(split_id = split.id.0, %error, "cannot derive the replica from its parent");
+            let was_ready = self.get_report().phase >= ChildPhase::Ready;
+            self.stop_child().await;
+            self.update_report(|report| report.error = Some(error.to_string()));
+            if was_ready || matches!(error, Error::Unavailable(_)) {
+                failure_count = 0;
+                backoff.record_success();
+            }
+            failure_count += 1;
+            if matches!(error, Error::DiskFull(_))
+                || failure_count >= MAX_FAILURE_COUNT
+                    && backoff.get_outage_duration() >= FAILURE_TIMEOUT
+            {
+                self.cancel_split(&split, error).await;
+            }
+            backoff.wait_for_retry().await;
+        }
+        self.stop_child().await;
+        None
+    }
+
+    /// Ends the current attempt. Afterwards nothing writes to the replica's directories. Cancel safe.
+    pub async fn stop_child(&mut self) {
+        (self.context.child_reports.lock()).remove(&self.member.replica_id);
+        if let Some(store) = &self.store {
+            futures::join!(
+                self.context.replication.stop_group(self.member.replica_id),
+                store.close_store()
+            );
+        }
+        self.store = None;
+    }
+
+    /// Returns the split that has this replica as a founder, and the local replica of its parent.
+    fn find_source(&self, map: &ShardMap) -> Option<(Arc<Split>, GlobalShardId, Replica)> {
+        let (split, parent) = map.find_parent_shard(self.key)?;
+        let parent_member = parent.find_replica(self.member.node_id)?;
+        (split.founders[self.key.shard_id.0 as usize].contains(&self.member))
+            .then(|| (split.clone(), parent.key, parent_member))
+    }
+
+    /// Whether the replica has had a checkpoint of its group. Its log may then have been purged.
+    async fn has_own_state(&self) -> Result<bool> {
+        let purged_index = self
+            .context
+            .replication
+            .get_purged_index(self.member.replica_id);
+        self.staging.finish_install().await?;
+        let path = self
+            .staging
+            .get_replica_directory()
+            .join(MANIFEST_FILE_NAME);
+        let disk = self.context.runtime.get_disk();
+        if purged_index > Some(0) || !disk.has_path(&path).await? {
+            return Ok(purged_index > Some(0));
+        }
+        let manifest = Manifest::from_bytes(&disk.read_file(&path).await?);
+        // The installer replaces the corrupt manifest of a replica that has started.
+        Ok(
+            (manifest.and_then(|manifest| ChildStore::is_provisional(&manifest)))
+                .map_or(purged_index.is_some(), |is_provisional| !is_provisional),
+        )
+    }
+
+    async fn derive_from_parent(
+        &mut self,
+        split: &Split,
+        parent: Arc<ShardReplica>,
+    ) -> Result<Arc<ShardReplica>> {
+        let context = self.context.clone();
+        // Until it has deleted its foreign points, a child needs as much memory as its parent.
+        let permit = context.child_permit.acquire().await;
+        let (store, mut derivation) = self.open_child(split, parent).await?;
+        while derivation.has_foreign_points() {
+            context.runtime.pass_failpoint("split.delete_points").await;
+            derivation.apply_backlog().await?;
+            derivation.delete_foreign_batch().await?;
+            self.maintain_store(&store, &derivation)?;
+            self.update_report(|report| {
+                report.scanned_point_count = derivation.get_scanned_point_count()
+            });
+        }
+        drop(permit);
+
+        self.update_report(|report| report.phase = ChildPhase::Saving);
+        let mut checkpoint = Box::pin(derivation.start_checkpoint());
+        let is_indexing = |store: &ReplicaStore| store.load_view().get_statistics().is_indexing;
+        let mut is_saved = false;
+        while !derivation.has_reached_cutover() {
+            is_saved = is_saved || (&mut checkpoint).now_or_never().is_some();
+            let parent = derivation.get_parent();
+            if is_saved
+                && parent.has_caught_up()
+                && (!is_indexing(store.get_store()) || is_indexing(parent.get_store()))
+            {
+                break;
+            }
+            self.follow_parent(&store, &mut derivation).await?;
+        }
+
+        self.update_report(|report| report.phase = ChildPhase::Ready);
+        let reach_cutover = async {
+            while !derivation.has_reached_cutover() {
+                self.follow_parent(&store, &mut derivation).await?;
+            }
+            Ok(())
+        };
+        let (replica, ()) = tokio::select! {
+            biased;
+            result = try_join(self.start_group(&store), reach_cutover) => result?,
+            never = self.yield_leadership() => match never {},
+        };
+        context.runtime.pass_failpoint("split.finish_child").await;
+        derivation.finish_child().await?;
+        Ok(replica)
+    }
+
+    /// Opens hard links to the files of a new checkpoint of `parent`.
+    async fn open_child(
+        &mut self,
+        split: &Split,
+        parent: Arc<ShardReplica>,
+    ) -> Result<(ChildStore, Derivation)> {
+        let Context {
+            runtime, storage, ..
+        } = &*self.context;
+        runtime.pass_failpoint("split.fork_parent").await;
+        let max_backlog_bytes = runtime.get_available_memory_bytes() / BACKLOG_MEMORY_DIVISOR;
+        let fork = ParentFork::new(parent, max_backlog_bytes).await?;
+        let manifest = fork.get_checkpoint().get_manifest();
+        self.update_report(|report| {
+            (report.phase, report.total_point_count) =
+                (ChildPhase::Loading, manifest.get_point_count());
+        });
+        let _memory = (self
+            .is_undecided()
+            .then(|| manifest.reserve_point_memory(storage)))
+        .transpose()?;
+
+        let (disk, directory) = (runtime.get_disk(), self.staging.get_directory());
+        self.staging.discard_files().await?;
+        disk.create_directory(directory).await?;
+        for descriptor in manifest.get_files() {
+            let file = (fork.get_checkpoint().get_file(descriptor.hash))
+                .expect("a checkpoint has its files");
+            (disk.create_hard_link(
+                &file.get_path(),
+                &directory.join(descriptor.get_file_name()),
+            ))
+            .await?;
+        }
+        runtime.pass_failpoint("split.open_child").await;
+        self.staging
+            .commit_manifest(fork.create_child_manifest())
+            .await?;
+        self.staging.finish_install().await?;
+        let store = ReplicaStore::open(storage, self.staging.get_replica_directory()).await?;
+        let store = ChildStore::new(store, split.id).await?;
+        self.store = Some(store.clone());
+        let hashes = Shard::compute_hash_range(self.key.shard_id, split.get_shard_count());
+        let derivation = Derivation::new(fork, store.clone(), split.id, hashes)?;
+        self.update_report(|report| report.phase = ChildPhase::Deleting);
+        Ok((store, derivation))
+    }
+
+    /// Applies the parent's next commands, or returns after `POLL_INTERVAL`.
+    async fn follow_parent(&self, store: &ChildStore, derivation: &mut Derivation) -> Result<()> {
+        self.maintain_store(store, derivation)?;
+        if let Ok(command) = timeout(POLL_INTERVAL, derivation.wait_for_command()).await {
+            derivation.apply_command(command?).await?;
+            derivation.apply_backlog().await?;
+        }
+        Ok(())
+    }
+
+    /// Does what the child's group and `follow_map` do later.
+    fn maintain_store(&self, store: &ChildStore, derivation: &Derivation) -> Result<()> {
+        if self.context.storage.get_space_level() >= SpaceLevel::Low && self.is_undecided() {
+            return Err(Error::DiskFull(
+                "the disk has less free space than its reserve".into(),
+            ));
+        }
+        let map = self.context.cluster.load_map();
+        if let Some(split) = map.find_split(self.key.collection_id) {
+            store.update_index_targets(map.version, &map.collections[&split.get_visible_id()]);
+        }
+        if store.get_store().is_checkpoint_due() {
+            drop(derivation.start_checkpoint());
+        }
+        Ok(())
+    }
+
+    /// Does all slow steps of a start before the cutover, so that writes do not wait for them.
+    async fn start_group(&self, store: &ChildStore) -> Result<Arc<ShardReplica>> {
+        let Context {
+            runtime,
+            cluster,
+            replication,
+            ..
+        } = &*self.context;
+        let map = cluster
+            .wait_for_map(|map| map.get_shard(self.key).is_some())
+            .await;
+        // A metadata recovery cancels a split unless a stored map has decided it.
+        cluster.wait_for_durable_map(map.version).await?;
+        runtime.pass_failpoint("split.start_group").await;
+        let shard = map.get_shard(self.key).expect("the map has the child");
+        let replica = Arc::new(store.start_group(replication, shard, self.member).await?);
+        (OriginRecorder::new(&self.context, &replica, self.member).record_current_state()).await;
+        self.update_report(|report| report.phase = ChildPhase::Started);
+        Ok(replica)
+    }
+
+    /// A leader without its initial state accepts no write, although the other replicas could.
+    async fn yield_leadership(&self) -> Infallible {
+        let is_switched = |map: &ShardMap| {
+            map.get_shard(self.key).is_some() && !map.is_collection_hidden(self.key.collection_id)
+        };
+        self.context.cluster.wait_for_map(is_switched).await;
+        loop {
+            sleep(HANDOVER_DELAY).await;
+            if let Some(group) = self.context.replication.find_group(self.member.replica_id) {
+                let _ = group.transfer_leadership(None).await;
+            }
+        }
+    }
+
+    fn is_undecided(&self) -> bool {
+        (self
+            .context
+            .cluster
+            .load_map()
+            .find_split(self.key.collection_id))
+        .is_some_and(|split| split.stage == SplitStage::Preparing)
+    }
+
+    /// Frees the disk space of the attempt first, because the command may need it.
+    async fn cancel_split(&self, split: &Split, cause: Error) {
+        if !self.is_undecided() {
+            return;
+        }
+        let reclaimer = self.context.runtime.get_reclaimer();
+        if let Err(error) = reclaimer
+            .move_to_trash(self.staging.get_replica_directory())
+            .await
+        {
+            tracing::warn!(%error, "cannot delete the files of the child");
+        }
+        let reason = format!(
+            "Peer {} cannot prepare shard {}: {cause}",
+            self.member.node_id, self.key.shard_id
+        );
+        let command = SplitCommand::Cancel {
+            id: split.id,
+            reason,
+        };
+        let result = self.context.cluster.submit_command(command.into()).await;
+        tracing::warn!(
+            split_id = split.id.0,
+            ?result,
+            "requested the cancellation of the split"
+        );
+    }
+
+    fn get_report(&self) -> ChildReport {
+        let reports = self.context.child_reports.lock();
+        reports
+            .get(&self.member.replica_id)
+            .cloned()
+            .unwrap_or_default()
+    }
+
+    fn update_report(&self, update: impl FnOnce(&mut ChildReport)) {
+        update(
+            self.context
+                .child_reports
+                .lock()
+                .entry(self.member.replica_id)
+                .or_default(),
+        );
+    }
+}

@@ -1,0 +1,47 @@
+//! The steps of a running replica after the map has switched the names of its split.
+
+use std::convert::Infallible;
+
+use liveshard_model::Tagged;
+use liveshard_replica::{Cutover, ShardCommand, ShardReplica};
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{ShardMap, SplitStage};
+
+use crate::context::Context;
+
+/// Makes a child durable, and commits the cutover of a parent.
+pub(crate) async fn complete_cutover(context: &Context, replica: &ShardReplica) -> Infallible {
+    let (group, collection_id) = (replica.get_group(), replica.get_key().collection_id);
+    if !replica.has_own_checkpoint() {
+        context.runtime.pass_failpoint("split.save_child").await;
+        group.create_checkpoint().await;
+    }
+    let find_missing_cutover = |map: &ShardMap| {
+        let split =
+            (map.find_split(collection_id)).filter(|split| split.parent_id == collection_id)?;
+        let SplitStage::Finishing { switched_version } = split.stage else {
+            return None;
+        };
+        (replica
+            .get_cutover()
+            .is_none_or(|cutover| cutover.split_id != split.id))
+        .then_some(Cutover {
+            split_id: split.id,
+            switched_version,
+        })
+    };
+    let (mut statuses, mut backoff) = (group.subscribe_status(), Backoff::for_foreground());
+    loop {
+        let map = (context.cluster)
+            .wait_for_map(|map| find_missing_cutover(map).is_some())
+            .await;
+        drop(statuses.wait_for(|status| status.is_leader).await);
+        if let Some(cutover) = find_missing_cutover(&map) {
+            context.runtime.pass_failpoint("split.cutover").await;
+            let command = ShardCommand::Split(Tagged(cutover)).to_bytes();
+            if group.propose_command(None, command).await.is_err() {
+                backoff.wait_for_retry().await;
+            }
+        }
+    }
+}

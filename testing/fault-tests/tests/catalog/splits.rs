@@ -1,0 +1,491 @@
+//! Online splits under load, with a fault at each step.
+
+use std::time::Duration;
+
+use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, create_point, create_write_request};
+use liveshard_history::Write;
+use liveshard_model::*;
+use liveshard_shard_map::{Shard, SplitStage};
+
+use crate::scenario::*;
+
+/// The steps of each replica of a child.
+const CHILD_FAILPOINTS: [&str; 6] = [
+    "split.fork_parent",
+    "split.open_child",
+    "split.delete_points",
+    "split.start_group",
+    "split.finish_child",
+    "split.save_child",
+];
+/// The steps of the driver and of a parent's leader.
+const LEADER_FAILPOINTS: [&str; 4] = [
+    "split.decide",
+    "split.switch",
+    "split.cutover",
+    "split.retire",
+];
+
+async fn request_split(
+    scenario: &Scenario,
+    shard_count: u32,
+    is_dry_run: bool,
+) -> Result<SplitPlan> {
+    (scenario.choose_operator_host())
+        .run_request(|node| async move {
+            node.split_collection(COLLECTION, shard_count, is_dry_run)
+                .await
+        })
+        .await
+}
+
+async fn start_split(scenario: &Scenario, shard_count: u32) {
+    request_split(scenario, shard_count, false).await.unwrap();
+}
+
+/// Returns once some node has reached the failpoint `name`.
+async fn start_and_hold(scenario: &Scenario, shard_count: u32, name: &'static str) -> Probe {
+    let probe = scenario.hold_on_all_hosts(name);
+    start_split(scenario, shard_count).await;
+    probe.wait_for_hits(1).await;
+    probe
+}
+
+async fn cancel_split(scenario: &Scenario) -> Result<()> {
+    (scenario.choose_operator_host())
+        .run_request(|node| async move { node.cancel_split(COLLECTION).await })
+        .await
+}
+
+async fn describe_split(scenario: &Scenario) -> SplitOverview {
+    let request = scenario.retry_request(|node| async move { node.find_split(COLLECTION).await });
+    request.await.expect("the collection has a split")
+}
+
+fn is_switched(scenario: &Scenario) -> bool {
+    (scenario.load_latest_map().splits.values())
+        .all(|split| matches!(split.stage, SplitStage::Finishing { .. }))
+}
+
+/// Waits for the end of the split, and checks that no replica has a point of another shard.
+async fn assert_shard_count(scenario: &Scenario, shard_count: u32) {
+    scenario.wait_for_convergence().await;
+    let collection = scenario.get_collection(COLLECTION);
+    assert_eq!(collection.config.shard_count, shard_count);
+    for host in scenario.list_running_hosts() {
+        assert_eq!(
+            host.machine.get_disk().list_files("orphaned"),
+            Vec::<std::path::PathBuf>::new()
+        );
+        for replica in collection
+            .shards
+            .iter()
+            .filter_map(|shard| host.find_replica(shard.key))
+        {
+            let hashes = Shard::compute_hash_range(replica.get_key().shard_id, shard_count);
+            let view = replica.get_store().load_view();
+            assert!(
+                view.iterate_points(None)
+                    .all(|(id, _)| hashes.contains(&id.compute_hash()))
+            );
+        }
+    }
+}
+
+fn cut_power_and_restart(hosts: &[Host]) {
+    hosts.iter().for_each(|host| host.machine.cut_power());
+    hosts.iter().for_each(Host::restart_process);
+}
+
+#[test]
+fn repeated_splits_fail_no_request() {
+    for replication_factor in [1, 3] {
+        let layout = Layout::new(4, 2).with_replication_factor(replication_factor);
+        layout
+            .with_point_count(2500)
+            .run_scenario(async |scenario| {
+                for shard_count in [4, 12] {
+                    start_split(scenario, shard_count).await;
+                    wait_for_condition(|| is_switched(scenario)).await;
+                    scenario.assert_service().await;
+                    assert_shard_count(scenario, shard_count).await;
+                }
+            });
+    }
+}
+
+#[test]
+fn one_replica_survives_power_loss_at_each_step_without_a_failed_request() {
+    for name in CHILD_FAILPOINTS {
+        Layout::new(3, 1).run_scenario(async |scenario| {
+            let [_, follower] = scenario.get_replica_hosts();
+            let probe = Probe::hold_on_hosts([&follower], name);
+            start_split(scenario, 2).await;
+            probe.wait_for_hits(1).await;
+            follower.machine.cut_power();
+            drop(probe);
+            scenario.assert_service().await;
+            follower.restart_process();
+            assert_shard_count(scenario, 2).await;
+        });
+    }
+}
+
+fn check_power_loss_of_all_nodes(replication_factor: u32) {
+    for name in CHILD_FAILPOINTS.into_iter().chain(LEADER_FAILPOINTS) {
+        let layout = Layout::new(3, 2).with_replication_factor(replication_factor);
+        layout.run_scenario(async |scenario| {
+            let probe = start_and_hold(scenario, 4, name).await;
+            sleep_seconds(0.5).await;
+            cut_power_and_restart(&scenario.list_hosts());
+            probe.wait_for_hits(probe.get_hit_count() + 1).await;
+            sleep_seconds(0.5).await;
+            cut_power_and_restart(&scenario.list_hosts());
+            drop(probe);
+            scenario.end_outage().await;
+            assert_shard_count(scenario, 4).await;
+        });
+    }
+}
+
+#[test]
+fn three_replicas_survive_two_power_losses_of_all_nodes_at_each_step() {
+    check_power_loss_of_all_nodes(3);
+}
+
+#[test]
+fn only_replicas_survive_two_power_losses_of_all_nodes_at_each_step() {
+    check_power_loss_of_all_nodes(1);
+}
+
+/// The first host drives the split, and leads the parent.
+#[test]
+fn split_and_rebuild_finish_when_a_node_dies_at_any_step() {
+    for name in CHILD_FAILPOINTS.into_iter().chain(LEADER_FAILPOINTS) {
+        Layout::new(4, 1)
+            .with_rebuilds()
+            .run_scenario(async |scenario| {
+                let host = scenario.get_host(0);
+                assert!(scenario.is_leader(&host));
+                let probe = Probe::hold_on_hosts([&host], name);
+                start_split(scenario, 2).await;
+                probe.wait_for_hits(1).await;
+                host.machine.kill_process();
+                scenario.assert_service().await;
+                assert_shard_count(scenario, 2).await;
+                assert!(!scenario.has_replica(&host), "at {name}");
+            });
+    }
+}
+
+#[test]
+fn replica_that_misses_the_retirement_of_its_parent_copies_a_peer() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [_, follower] = scenario.get_replica_hosts();
+        let probe = start_and_hold(scenario, 2, "split.switch").await;
+        follower.machine.cut_power();
+        drop(probe);
+        wait_for_condition(|| scenario.load_latest_map().splits.is_empty()).await;
+        let copy = Probe::hold_on_hosts([&follower], "transfer.fetch_manifest");
+        follower.restart_process();
+        copy.wait_for_hits(1).await;
+        drop(copy);
+        assert_shard_count(scenario, 2).await;
+    });
+}
+
+#[test]
+fn parent_is_kept_until_a_majority_of_each_child_is_durable() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [_, first, second] = scenario.get_replica_hosts();
+        let probe = Probe::hold_on_hosts([&first, &second], "split.finish_child");
+        start_split(scenario, 2).await;
+        probe.wait_for_hits(4).await;
+        scenario.workload.stop_clients().await;
+        sleep_seconds(120.0).await;
+        assert_eq!(describe_split(scenario).await.state, SplitState::Finishing);
+        drop(probe);
+        scenario.end_outage().await;
+        assert_shard_count(scenario, 2).await;
+    });
+}
+
+#[test]
+fn child_whose_parent_lags_gives_up_its_leadership() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [leader] = scenario.get_replica_hosts();
+        let probe = start_and_hold(scenario, 2, "split.switch").await;
+        let lag = Probe::hold_on_hosts([&leader], "replication.apply_batch");
+        drop(probe);
+        wait_for_condition(|| is_switched(scenario)).await;
+        let other_host = scenario.get_host((leader.index + 1) % 3);
+        scenario.upsert_scripted_keys(&other_host).await.unwrap();
+        assert!(leader.find_replica(scenario.get_shard(0).key).is_none());
+        drop(lag);
+        scenario.end_outage().await;
+    });
+}
+
+#[test]
+fn cancellation_deletes_the_children_and_fails_after_the_decision() {
+    for name in ["split.open_child", "split.delete_points", "split.decide"] {
+        Layout::new(3, 2).run_scenario(async |scenario| {
+            let probe = start_and_hold(scenario, 4, name).await;
+            assert_eq!(describe_split(scenario).await.state, SplitState::Preparing);
+            cancel_split(scenario).await.unwrap();
+            drop(probe);
+            assert_shard_count(scenario, 2).await;
+            assert_eq!(describe_split(scenario).await.state, SplitState::Cancelled);
+
+            let probe = start_and_hold(scenario, 6, "split.switch").await;
+            assert_error_contains(cancel_split(scenario).await, "cannot be cancelled");
+            drop(probe);
+            assert_shard_count(scenario, 6).await;
+        });
+    }
+}
+
+#[test]
+fn dry_run_and_invalid_requests_change_nothing() {
+    Layout::new(3, 2).run_scenario(async |scenario| {
+        for shard_count in [0, 1, 2, 3, 8192] {
+            let result = request_split(scenario, shard_count, false).await;
+            assert_error_contains(result, "must be a multiple of the 2 shards");
+        }
+        assert_error_contains(cancel_split(scenario).await, "is not being split");
+        let plan = request_split(scenario, 6, true).await.unwrap();
+        assert_eq!((plan.split_id, plan.peers.len()), (None, 3));
+        assert!(
+            (plan.peers.iter()).all(|peer| peer.new_replica_count == 6 && peer.required_bytes > 0)
+        );
+        assert!(scenario.load_latest_map().splits.is_empty());
+        let _probe = start_and_hold(scenario, 4, "split.decide").await;
+        assert_error_contains(
+            request_split(scenario, 8, false).await,
+            "is being split into 4",
+        );
+    });
+}
+
+#[test]
+fn split_waits_for_a_move_and_follows_its_replica() {
+    Layout::new(4, 1).run_scenario(async |scenario| {
+        let decision = start_and_hold(scenario, 2, "split.decide").await;
+        let transfer = scenario.plan_move(0);
+        let copy = transfer.start_and_hold("transfer.sync").await;
+        drop(decision);
+        sleep_seconds(2.0).await;
+        assert!(
+            describe_split(scenario)
+                .await
+                .waits_for
+                .unwrap()
+                .starts_with("transfer")
+        );
+        drop(copy);
+        assert_shard_count(scenario, 2).await;
+        assert!(scenario.has_replica(&transfer.target) && !scenario.has_replica(&transfer.source));
+    });
+}
+
+#[test]
+fn child_inherits_the_changes_of_each_stage() {
+    for name in [
+        "split.delete_points",
+        "split.decide",
+        "split.switch",
+        "split.retire",
+    ] {
+        Layout::new(3, 1).run_scenario(async |scenario| {
+            let probe = start_and_hold(scenario, 2, name).await;
+            let (host, params) = (
+                scenario.get_host(1),
+                VectorParams::from_dense(2, Distance::Dot),
+            );
+            let change_collection = host.run_request(|node| async move {
+                let schema = FieldSchema {
+                    field_type: FieldType::Integer,
+                    tuning: Payload::default(),
+                };
+                node.set_payload_index(COLLECTION, "upsert_id".parse()?, Some(schema))
+                    .await?;
+                let change = liveshard_fault_tests::create_name_change("image", Some(params));
+                node.change_vector_name(COLLECTION, change).await?;
+                let alias = Alias {
+                    alias_name: "alias".into(),
+                    collection_name: COLLECTION.into(),
+                };
+                node.update_aliases(vec![AliasOperation::Create(alias)], false)
+                    .await?;
+                let mut point = create_point(FIRST_STATIC_KEY, 0);
+                point.vectors = [("image".into(), [1.0, 2.0].into_iter().collect())].into();
+                let (points, filter) = (vec![point], None);
+                node.write_points("alias", WriteRequest::UpdateVectors { points, filter })
+                    .await
+            });
+            change_collection.await.unwrap();
+            drop(probe);
+            assert_shard_count(scenario, 2).await;
+            scenario.wait_for_indexing().await;
+            let info =
+                host.run_request(|node| async move { node.get_collection_info("alias").await });
+            let statistics = info.await.unwrap().statistics.unwrap();
+            assert_eq!(statistics.vector_counts["image"], 1, "at {name}");
+            assert_eq!(statistics.indexed_point_counts.len(), 1, "at {name}");
+        });
+    }
+}
+
+/// Each point ends with the payload of the last step, which a repeated or omitted step would change.
+#[test]
+fn batch_with_filters_continues_on_the_children() {
+    for proposal_count in 0..10 {
+        Layout::new(3, 2).run_scenario(async |scenario| {
+            const NAME: &str = "batch";
+            let (host, keys) = (scenario.get_host(1), Vec::from_iter(0..400));
+            let workload =
+                liveshard_fault_tests::Workload::create_collection(scenario, NAME, 2, 3).await;
+            workload
+                .write_keys(&host, &keys, Write::Upsert(1))
+                .await
+                .unwrap();
+            scenario.workload.stop_clients().await;
+            let switch = scenario.hold_on_all_hosts("split.switch");
+            let split =
+                host.run_request(|node| async move { node.split_collection(NAME, 6, false).await });
+            split.await.unwrap();
+            switch.wait_for_hits(1).await;
+
+            let steps = [
+                (&keys[..2], Write::Upsert(2)),
+                (
+                    &keys[..],
+                    Write::UpdateIf {
+                        upsert_id: 1,
+                        update_id: 3,
+                    },
+                ),
+                (&keys[2..5], Write::Upsert(4)),
+                (&keys[..], Write::DeleteIf { upsert_id: 2 }),
+                (&keys[..1], Write::Upsert(5)),
+            ];
+            let request = WriteRequest::Batch(
+                steps
+                    .map(|(keys, write)| create_write_request(keys, write))
+                    .into(),
+            );
+            let mut proposals = Probe::hold_on_hosts([&host], "node.propose");
+            let writer = host.clone();
+            let write = scenario.spawn_task(async move {
+                writer
+                    .run_request(|node| async move { node.write_points(NAME, request).await })
+                    .await
+            });
+            for _ in 0..proposal_count {
+                sleep_seconds(0.1).await;
+                drop(proposals);
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                proposals = Probe::hold_on_hosts([&host], "node.propose");
+            }
+            drop(switch);
+            sleep_seconds(1.0).await;
+            assert_eq!(scenario.get_collection(NAME).config.shard_count, 6);
+            drop(proposals);
+            write.await.unwrap();
+
+            let points = workload.retrieve_keys(&host, &keys).await.unwrap();
+            let values = points
+                .iter()
+                .map(|(key, point)| (*key, point.value.upsert_id, point.value.update_id));
+            let expected_values = [(0, 5, None), (2, 4, None), (3, 4, None), (4, 4, None)]
+                .into_iter()
+                .chain((5..400).map(|key| (key, 1, Some(3))));
+            assert!(
+                values.eq(expected_values),
+                "after {proposal_count} proposals: {points:?}"
+            );
+            scenario.end_outage().await;
+        });
+    }
+}
+
+#[test]
+fn search_between_its_phases_starts_again_on_the_children() {
+    Layout::new(6, 6)
+        .with_replication_factor(1)
+        .with_point_count(4200)
+        .run_scenario(async |scenario| {
+            scenario.wait_for_indexing().await;
+            scenario.workload.stop_clients().await;
+            let switch = start_and_hold(scenario, 12, "split.switch").await;
+            let (host, workload) = (scenario.get_host(1), scenario.workload.clone());
+            let phase = Probe::hold_on_hosts([&host], "node.rescore_candidates");
+            let search =
+                scenario.spawn_task(async move { workload.search_neighbors(&host, 10).await });
+            phase.wait_for_hits(1).await;
+            drop(switch);
+            wait_for_condition(|| is_switched(scenario)).await;
+            sleep_seconds(0.5).await;
+            drop(phase);
+            assert_eq!(search.await.unwrap().len(), 10);
+            scenario.end_outage().await;
+        });
+}
+
+#[test]
+fn deletion_at_each_stage_removes_both_sides() {
+    for name in ["split.delete_points", "split.switch", "split.retire"] {
+        Layout::new(3, 1).run_scenario(async |scenario| {
+            let workload =
+                liveshard_fault_tests::Workload::create_collection(scenario, "deleted", 2, 1).await;
+            workload.load_static_points(50).await;
+            let (host, probe) = (scenario.get_host(0), scenario.hold_on_all_hosts(name));
+            let split =
+                host.run_request(
+                    |node| async move { node.split_collection("deleted", 4, false).await },
+                );
+            split.await.unwrap();
+            probe.wait_for_hits(1).await;
+            let deletion = host
+                .run_request(|node| async move { node.delete_collection("deleted", false).await });
+            assert_eq!(deletion.await, Ok(true));
+            assert_eq!(scenario.load_latest_map().collections.len(), 1);
+            assert_shard_count(scenario, 1).await;
+        });
+    }
+}
+
+#[test]
+fn shard_that_loses_its_majority_during_the_cutover_can_be_recovered() {
+    for name in ["split.switch", "split.cutover", "split.save_child"] {
+        Layout::new(9, 1)
+            .with_rebuilds()
+            .run_scenario(async |scenario| {
+                let [survivor, first, second] = scenario.get_replica_hosts();
+                scenario.workload.stop_clients().await;
+                let probe = start_and_hold(scenario, 2, name).await;
+                [first, second]
+                    .iter()
+                    .for_each(|host| host.machine.kill_process());
+                sleep_seconds(3.0).await;
+                drop(probe);
+                while let Some(shard) =
+                    (scenario.get_collection(COLLECTION).shards.iter()).find(|shard| {
+                        scenario.load_latest_map().lacks_majority(shard.key, |id| {
+                            scenario
+                                .find_host(id)
+                                .is_some_and(|host| host.machine.is_running())
+                        })
+                    })
+                {
+                    let shard_id = shard.key.shard_id;
+                    let recovery = scenario.retry_request(|node| async move {
+                        node.recover_shard(COLLECTION, shard_id, None, true).await
+                    });
+                    assert_eq!(recovery.await.source_node_id, Some(survivor.get_node_id()));
+                }
+                scenario.end_outage().await;
+                assert_shard_count(scenario, 2).await;
+            });
+    }
+}
