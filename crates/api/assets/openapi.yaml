@@ -126,6 +126,40 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Backup" }
         default: { $ref: "#/components/responses/Error" }
+  /collections/{name}/split:
+    get:
+      operationId: getSplit
+      summary: Show the running split of a collection, or the latest one if it was cancelled.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+      responses:
+        "200": { $ref: "#/components/responses/Split" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: splitCollection
+      summary: Begin to raise the shard count to a multiple of the current one.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+        - $ref: "#/components/parameters/DryRun"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shard_number]
+              properties: { shard_number: { type: integer, minimum: 2, maximum: 4096 } }
+      responses:
+        "200": { $ref: "#/components/responses/SplitPlan" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: cancelSplit
+      summary: Cancel a split that is in the state `preparing`.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
   /collections/{name}/migration:
     get:
       operationId: getMigrationLock
@@ -297,6 +331,20 @@ components:
           schema:
             $ref: "#/components/schemas/Envelope"
             properties: { result: { const: true } }
+    Split:
+      description: The split, or null
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { oneOf: [{ $ref: "#/components/schemas/Split" }, { type: "null" }] } }
+    SplitPlan:
+      description: What the split needs on each peer
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/SplitPlan" } }
     MigrationLock:
       description: The lock, or null
       content:
@@ -394,6 +442,39 @@ components:
             properties: { result: { type: array, items: { $ref: "#/components/schemas/Restore" } } }
 
   schemas:
+    Split:
+      type: object
+      required: [split_id, collection_name, previous_shard_number, shard_number, state, replica_count,
+        ready_replica_count, prepared_fraction, waits_for, cancellation_reason]
+      properties:
+        split_id: { type: integer }
+        collection_name: { type: string }
+        previous_shard_number: { type: integer }
+        shard_number: { type: integer }
+        state: { enum: [preparing, starting, finishing, cancelled] }
+        replica_count: { type: integer, description: The replicas of the new shards }
+        ready_replica_count: { type: integer, description: Those that are ready for the next state }
+        prepared_fraction: { type: number, minimum: 0, maximum: 1 }
+        waits_for: { type: [string, "null"] }
+        cancellation_reason: { type: [string, "null"] }
+    SplitPlan:
+      type: object
+      required: [split_id, collection_name, previous_shard_number, shard_number, peers]
+      properties:
+        split_id: { type: [integer, "null"], description: Null in a dry run }
+        collection_name: { type: string }
+        previous_shard_number: { type: integer }
+        shard_number: { type: integer }
+        peers:
+          type: array
+          items:
+            type: object
+            required: [peer_id, new_replica_count, required_bytes, free_bytes]
+            properties:
+              peer_id: { type: integer }
+              new_replica_count: { type: integer }
+              required_bytes: { type: integer }
+              free_bytes: { type: [integer, "null"] }
     MigrationLock:
       type: object
       required: [token, source]
@@ -449,6 +530,7 @@ components:
               message: { type: string }
               advice: { type: [string, "null"] }
               remedy: { $ref: "#/components/schemas/Remedy" }
+        splits: { type: array, items: { $ref: "#/components/schemas/Split" } }
         critical_racks:
           type: array
           description: The racks whose failure would leave the other nodes without the node majority

@@ -19,7 +19,11 @@ const PROCESS_FAULTS: [Fault; 8] = [
     Fault::Kill { node_count: 5 },
 ];
 
-async fn check_faults(faults: Vec<Fault>, disk_speed: Option<DiskSpeed>) -> Result<()> {
+async fn check_faults(
+    faults: Vec<Fault>,
+    disk_speed: Option<DiskSpeed>,
+    split_count: u32,
+) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let options = FaultOptions {
         binary_path: env!("CARGO_BIN_EXE_liveshard").into(),
@@ -27,7 +31,8 @@ async fn check_faults(faults: Vec<Fault>, disk_speed: Option<DiskSpeed>) -> Resu
         faults,
         disk_speed,
         workload: WorkloadOptions {
-            shard_count: 4,
+            shard_count: 4 >> split_count,
+            split_count,
             initial_point_count: if disk_speed.is_some() { 30_000 } else { 2_000 },
             request_interval: Duration::from_millis(40),
         },
@@ -42,7 +47,23 @@ async fn check_faults(faults: Vec<Fault>, disk_speed: Option<DiskSpeed>) -> Resu
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn guarantees_hold_under_process_and_network_faults() -> Result<()> {
-    check_faults(PROCESS_FAULTS.to_vec(), None).await
+    check_faults(PROCESS_FAULTS.to_vec(), None, 0).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guarantees_hold_during_splits() -> Result<()> {
+    let [kill, kill_all] = [1, 5].map(|node_count| Fault::Kill { node_count });
+    check_faults(
+        vec![
+            kill,
+            Fault::Pause { node_count: 2 },
+            kill_all,
+            Fault::Partition,
+        ],
+        None,
+        2,
+    )
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -54,5 +75,10 @@ async fn guarantees_hold_under_power_loss_on_throttled_disks() -> Result<()> {
         bytes_per_second: 20 << 20,
         operations_per_second: 3_000,
     };
-    check_faults(faults.flat_map(<[_; 2]>::from).collect(), Some(disk_speed)).await
+    check_faults(
+        faults.flat_map(<[_; 2]>::from).collect(),
+        Some(disk_speed),
+        0,
+    )
+    .await
 }

@@ -29,6 +29,7 @@ async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
         binary_path: env!("CARGO_BIN_EXE_liveshard").into(),
         cluster_version: ClusterVersion::LATEST.0,
         workload: WorkloadOptions {
+            split_count: 0,
             shard_count: 4,
             initial_point_count: 3_000,
             request_interval: Duration::from_millis(20),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use liveshard_model::{CollectionId, GlobalShardId, MapVersion, NodeId, ShardId, SplitId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, Command, NodeState, Replica, Shard, ShardMap};
+use crate::{Collection, Command, Replica, Shard, ShardMap};
 
 /// It is stored by name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -218,14 +218,12 @@ impl ShardMap {
             SplitStage::Preparing => parent.shards.iter().find_map(|shard| {
                 let transfer_id = (shard.transfer.as_ref().map(|transfer| transfer.id))
                     .or_else(|| Some(self.iter_undecided_transfers(shard.key).next()?.0));
-                let is_inactive = |id: &NodeId| {
-                    (self.nodes.get(id)).is_none_or(|node| node.state != NodeState::Active)
-                };
+                let is_removed = |&id: &NodeId| !self.is_staying(id);
                 let shard_id = shard.key.shard_id;
                 match transfer_id {
                     Some(id) => Some(format!("transfer {id} of shard {shard_id}")),
-                    None => (shard.list_node_ids().into_iter().find(is_inactive)).map(|id| {
-                        format!("shard {shard_id} to leave the drained or removed peer {id}")
+                    None => (shard.list_node_ids().into_iter().find(is_removed)).map(|id| {
+                        format!("the rebuild of shard {shard_id} after the removal of peer {id}")
                     }),
                 }
             }),

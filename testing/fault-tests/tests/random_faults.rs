@@ -52,6 +52,11 @@ fn guarantees_hold_during_changes_of_vector_names() {
 }
 
 #[test]
+fn guarantees_hold_during_splits() {
+    run_seed_batch(100_000 / SEEDS_PER_TEST);
+}
+
+#[test]
 fn guarantees_hold_during_write_floods() {
     for seed in (3004..3054).step_by(5) {
         run_random_faults(seed);

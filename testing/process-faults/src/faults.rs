@@ -19,7 +19,7 @@ use liveshard_testkit::{
 use rand::{random_range, seq::SliceRandom};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Report, Workload, WorkloadOptions, proxy::PeerProxies};
+use crate::{Report, Workload, WorkloadOptions, operator::COMPLETED_SPLIT, proxy::PeerProxies};
 
 const SERVER_COUNT: usize = 5;
 const MINORITY_SERVER_COUNT: usize = 2;
@@ -177,7 +177,8 @@ impl Injector {
             self.cluster.check_processes()?;
             result.with_context(|| format!("during {fault:?}"))?;
         }
-        let expected_counts = REQUIRED_OPERATIONS.map(|operation| (operation, 1));
+        let mut expected_counts = Vec::from(REQUIRED_OPERATIONS.map(|operation| (operation, 1)));
+        expected_counts.push((COMPLETED_SPLIT, self.options.workload.split_count.into()));
         self.workload
             .wait_for_success_counts(&expected_counts)
             .await

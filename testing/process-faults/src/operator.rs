@@ -1,4 +1,4 @@
-//! Keeps transfers and restores running, so that faults hit them in every stage.
+//! Keeps transfers, restores and splits running, so that faults hit them in every stage.
 
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use crate::{
     topology::{REPLICA_COUNT, fetch_placement},
 };
 
+pub(crate) const COMPLETED_SPLIT: &str = "completed split";
 const TRANSFER_INTERVAL: Duration = Duration::from_millis(400);
 const RESTORE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -35,13 +36,43 @@ impl Workload {
                 sleep(RESTORE_INTERVAL).await;
             }
         };
-        tokio::join!(change_shards, restore_snapshots);
+        let split_shards = async {
+            while self.get_success_count(COMPLETED_SPLIT) < u64::from(self.options.split_count) {
+                let _ = self.advance_splits().await;
+                sleep(TRANSFER_INTERVAL).await;
+            }
+        };
+        tokio::join!(change_shards, restore_snapshots, split_shards);
+    }
+
+    /// Counts a split that has ended, starts the next one, or cancels the running one.
+    async fn advance_splits(&self) -> Result<()> {
+        let (node, path) = (self.choose_node(), format!("{COLLECTION_PATH}/split"));
+        let shard_count = self.options.shard_count << (self.get_success_count(COMPLETED_SPLIT) + 1);
+        let is_switched = fetch_placement(node).await?.shard_count == shard_count;
+        match node.get_result(&path).await?["state"].as_str() {
+            None if is_switched => self
+                .recorder
+                .count_response(COMPLETED_SPLIT, &Ok(Value::Null)),
+            None | Some("cancelled") => {
+                let body = json!({"shard_number": shard_count});
+                let response = node.send_request(Method::POST, &path, &body).await;
+                self.recorder.count_response("split", &response);
+            }
+            Some("preparing") if random_bool(0.03) => {
+                let response = node.send_request(Method::DELETE, &path, &Value::Null).await;
+                self.recorder
+                    .count_response("cancellation of a split", &response);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     async fn change_random_shard(&self) -> Result<()> {
         let placement = fetch_placement(self.choose_node()).await?;
         let (shard_id, target_id) = (
-            random_range(0..self.options.shard_count),
+            random_range(0..placement.shard_count),
             placement.get_peer_id(),
         );
         let peer_ids = placement.list_peer_ids(shard_id, "Active");

@@ -14,7 +14,7 @@ const MIN_METADATA_VOTER_COUNT: usize = 3;
 #[derive(Debug, Deserialize)]
 pub struct Placement {
     peer_id: u64,
-    shard_count: u32,
+    pub shard_count: u32,
     local_shards: Vec<Replica>,
     remote_shards: Vec<Replica>,
     pub shard_transfers: Vec<Value>,

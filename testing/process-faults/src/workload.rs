@@ -36,6 +36,9 @@ pub struct WorkloadOptions {
     /// Number of shards of the collection
     #[arg(long, default_value_t = 6)]
     pub shard_count: u32,
+    /// Number of splits that double the shard count
+    #[arg(long, default_value_t = 0)]
+    pub split_count: u32,
     /// Number of points that are written first, and give transfers their size
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(100..))]
     pub initial_point_count: u64,

@@ -25,6 +25,7 @@ mod records;
 mod responses;
 mod routes;
 mod snapshots;
+mod splits;
 mod upload;
 mod values;
 mod vectors;

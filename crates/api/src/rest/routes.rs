@@ -20,7 +20,7 @@ use super::{
     },
     reads,
     responses::{bind_handler, reject_request},
-    snapshots,
+    snapshots, splits,
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE, Server,
@@ -63,6 +63,9 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         GET "/collections/{name}/cluster" => cluster::list_replicas;
         POST "/collections/{name}/cluster" => cluster::change_shard;
         POST "/collections/{name}/shards/{id}/recover" => cluster::recover_shard;
+        GET "/collections/{name}/split" => splits::get_split;
+        POST "/collections/{name}/split" => splits::split_collection;
+        DELETE "/collections/{name}/split" => splits::cancel_split;
         POST "/cluster/metadata/recover" => cluster::recover_metadata;
         POST "/cluster/peer/{peer_id}/recover-without" => cluster::recover_without_peer;
 

@@ -25,6 +25,13 @@ reject_calls! {
 }
 
 reject_calls! {
+    SplitService:
+    split_collection(&str, u32, bool) -> SplitPlan;
+    find_split(&str) -> Option<SplitOverview>;
+    cancel_split(&str) -> ();
+}
+
+reject_calls! {
     MigrationService:
     get_migration_lock(&str) -> Option<MigrationLock>;
     acquire_migration_lock(&str, MigrationLock, Option<MigrationToken>) -> ();

@@ -3,6 +3,7 @@
 mod backups;
 mod nodes;
 mod restore;
+mod split;
 mod tables;
 mod transfers;
 
@@ -37,6 +38,8 @@ pub enum OperatorCommand {
     ReplaceRack(WithSession<nodes::ReplaceRackArguments>),
     /// Spread replicas evenly over racks and nodes
     Rebalance(WithSession<transfers::RebalanceArguments>),
+    /// Raise the shard count of a collection while it serves requests
+    Split(WithSession<split::SplitArguments>),
     /// Defer the rebuild of nodes, so that their reboot copies no shard
     Maintenance(WithSession<nodes::MaintenanceArguments>),
     /// Create, list, verify or delete backups
@@ -83,6 +86,7 @@ pub fn run_operator_command(command: OperatorCommand) -> Result<()> {
         OperatorCommand::Remove(options) => options.run_command(nodes::remove_node),
         OperatorCommand::ReplaceRack(options) => options.run_command(nodes::replace_rack),
         OperatorCommand::Rebalance(options) => options.run_command(transfers::rebalance_cluster),
+        OperatorCommand::Split(options) => options.run_command(split::split_collection),
         OperatorCommand::Maintenance(options) => options.run_command(nodes::manage_maintenance),
         OperatorCommand::Backup(options) => options.run_command(backups::manage_backups),
         OperatorCommand::Restore(options) => options.run_command(restore::restore_backup),

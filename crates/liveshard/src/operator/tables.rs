@@ -37,6 +37,7 @@ pub struct ClusterStatus {
     /// The reachable peers that have a replica in each condition other than `Healthy`.
     impaired_peer_ids: BTreeMap<ReplicaCondition, BTreeSet<NodeId>>,
     transfer_count: usize,
+    splits: Vec<liveshard_model::SplitOverview>,
     throttle_bytes_per_second: Option<NonZeroU64>,
     placement_problems: Vec<PlacementProblem>,
     cluster_conflicts: Vec<String>,
@@ -78,6 +79,7 @@ impl ClusterStatus {
             rack_dependent_shard_counts: overview.count_rack_dependent_shards(),
             warnings: overview.list_warnings(),
             transfer_count: overview.transfers.len(),
+            splits: overview.splits.clone(),
             throttle_bytes_per_second: overview.throttle_bytes_per_second,
             placement_problems: overview.placement_problems,
             cluster_conflicts: overview.cluster_conflicts,
@@ -122,6 +124,16 @@ impl fmt::Display for ClusterStatus {
                 formatter,
                 ", throttled to {}/s per node",
                 format_bytes(rate.get())
+            )?;
+        }
+        for split in &self.splits {
+            write!(
+                formatter,
+                "\nSplit:      {} from {} into {} shards: {}",
+                escape_text(&split.collection_name),
+                split.previous_shard_number,
+                split.shard_number,
+                super::split::describe_state(split)
             )?;
         }
         for warning in &self.warnings {

@@ -68,6 +68,8 @@ pub(super) fn check_change(
     if !previous_map.collections.ptr_eq(&map.collections) {
         for shard in map.iter_shards() {
             match previous_map.get_shard(shard.key) {
+                // The children of a split stay beside their parents, even on a draining node.
+                None if map.is_collection_hidden(shard.key.collection_id) => {}
                 None => check_placement(map, shard)?,
                 Some(previous_shard) => check_replica_change(map, previous_shard, shard)?,
             }

@@ -29,7 +29,7 @@ const REQUEST: TransferRequest = TransferRequest {
     cause: TransferCause::Drain,
 };
 
-fn create_replica(id: u64) -> Replica {
+pub fn create_replica(id: u64) -> Replica {
     Replica {
         replica_id: ReplicaId(id),
         node_id: NodeId(id + 32),

@@ -151,6 +151,48 @@ fn schedule_commands_and_their_result_have_their_golden_bytes() {
 }
 
 #[test]
+fn split_commands_and_their_results_have_their_golden_bytes() {
+    let (id, collection_id, reason) = (MapVersion(1), CollectionId(2), String::from("reason"));
+    let (shard_count, founders) = (3, vec![vec![create_replica(4)]]);
+    let stages = [
+        SplitStage::Preparing,
+        SplitStage::Starting,
+        SplitStage::Finishing {
+            switched_version: MapVersion(5),
+        },
+    ];
+    let splits = stages.map(|stage| Split {
+        id,
+        parent_id: collection_id,
+        child_id: CollectionId(6),
+        founders: founders.clone(),
+        stage,
+    });
+    let origin = SplitOrigin {
+        lineage_id: CollectionId(7),
+        parent_id: collection_id,
+        children_per_shard: 8,
+    };
+    let cancelled_split = CancelledSplit {
+        id,
+        shard_count,
+        reason: reason.clone(),
+    };
+    assert_golden_bytes("split_records", Tagged((splits, origin, cancelled_split)));
+    let commands = [
+        SplitCommand::Begin {
+            collection_id,
+            shard_count,
+        },
+        SplitCommand::Cancel { id, reason },
+        SplitCommand::Decide { id, founders },
+        SplitCommand::Switch(id),
+        SplitCommand::Retire(id),
+    ];
+    assert_golden_bytes("split_commands", commands.map(Command::from));
+}
+
+#[test]
 fn tagged_commands_decode() {
     let commands = list_extensible_commands()
         .into_iter()

@@ -10,4 +10,6 @@ mod priorities;
 mod random_histories;
 mod replica_health;
 mod size_limits;
+mod split_model;
+mod splits;
 mod upgrade;

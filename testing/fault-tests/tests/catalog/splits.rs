@@ -297,7 +297,15 @@ fn child_inherits_the_changes_of_each_stage() {
         "split.retire",
     ] {
         Layout::new(3, 1).run_scenario(async |scenario| {
-            let probe = start_and_hold(scenario, 2, name).await;
+            const NAME: &str = "changed";
+            let workload =
+                liveshard_fault_tests::Workload::create_collection(scenario, NAME, 1, 3).await;
+            workload.load_static_points(50).await;
+            let probe = scenario.hold_on_all_hosts(name);
+            let split = scenario
+                .retry_request(|node| async move { node.split_collection(NAME, 2, false).await });
+            split.await;
+            probe.wait_for_hits(1).await;
             let (host, params) = (
                 scenario.get_host(1),
                 VectorParams::from_dense(2, Distance::Dot),
@@ -307,13 +315,13 @@ fn child_inherits_the_changes_of_each_stage() {
                     field_type: FieldType::Integer,
                     tuning: Payload::default(),
                 };
-                node.set_payload_index(COLLECTION, "upsert_id".parse()?, Some(schema))
+                node.set_payload_index(NAME, "upsert_id".parse()?, Some(schema))
                     .await?;
                 let change = liveshard_fault_tests::create_name_change("image", Some(params));
-                node.change_vector_name(COLLECTION, change).await?;
+                node.change_vector_name(NAME, change).await?;
                 let alias = Alias {
                     alias_name: "alias".into(),
-                    collection_name: COLLECTION.into(),
+                    collection_name: NAME.into(),
                 };
                 node.update_aliases(vec![AliasOperation::Create(alias)], false)
                     .await?;
@@ -325,8 +333,8 @@ fn child_inherits_the_changes_of_each_stage() {
             });
             change_collection.await.unwrap();
             drop(probe);
-            assert_shard_count(scenario, 2).await;
-            scenario.wait_for_indexing().await;
+            scenario.wait_for_convergence().await;
+            assert_eq!(scenario.get_collection("alias").config.shard_count, 2);
             let info =
                 host.run_request(|node| async move { node.get_collection_info("alias").await });
             let statistics = info.await.unwrap().statistics.unwrap();
