@@ -2,9 +2,9 @@
 
 use clap::Parser;
 use liveshard_bench::{
-    DistributedOptions, InterferenceOptions, RebuildOptions, SteadyOptions,
-    measure_distributed_load, measure_interference, measure_rebuild, measure_steady_state,
-    run_scenario,
+    DistributedOptions, InterferenceOptions, RebuildOptions, SplitOptions, SteadyOptions,
+    measure_distributed_load, measure_interference, measure_rebuild, measure_split,
+    measure_steady_state, run_scenario,
 };
 
 #[global_allocator]
@@ -17,6 +17,8 @@ enum Scenario {
     Steady(SteadyOptions),
     /// Kill a node under load and measure until redundancy is restored
     Rebuild(RebuildOptions),
+    /// Split the shards under load, and measure the pause of writes
+    Split(SplitOptions),
     /// Measure searches beside each of several extreme requests
     Interference(InterferenceOptions),
     /// Send load from several machines to a running cluster, while something else injects faults
@@ -33,6 +35,9 @@ fn main() -> anyhow::Result<()> {
         }
         Scenario::Interference(options) => {
             run_scenario(&options.common, measure_interference(&options)).map(drop)
+        }
+        Scenario::Split(options) => {
+            run_scenario(&options.common, measure_split(&options)).map(drop)
         }
         Scenario::Rebuild(options) => {
             run_scenario(&options.common, measure_rebuild(&options)).map(drop)

@@ -9,7 +9,6 @@ mod monitor;
 mod options;
 mod report;
 mod unmoved_collection;
-mod write_probe;
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -31,9 +30,9 @@ pub use self::options::RebuildOptions;
 pub use self::report::RebuildReport;
 use self::report::{DiskReport, PhaseReports, TargetReport};
 use self::unmoved_collection::UnmovedCollection;
-use self::write_probe::WriteProbe;
 use crate::benchmark::Benchmark;
 use crate::options::System;
+use crate::write_probe::WriteProbe;
 
 pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> {
     options.validate_options()?;

@@ -15,9 +15,9 @@ use super::baseline::Baseline;
 use super::monitor::{DISK_SLOWDOWN_FACTOR, TargetHistory};
 use super::options::RebuildOptions;
 use super::unmoved_collection::UnmovedReport;
-use super::write_probe::WriteProbeReport;
 use crate::benchmark::Report;
 use crate::deployment::Deployment;
+use crate::write_probe::WriteProbeReport;
 
 const MIB: f64 = (1 << 20) as f64;
 

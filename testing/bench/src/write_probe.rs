@@ -19,13 +19,13 @@ use tokio::task::JoinHandle;
 const IDS_PER_SHARD: u64 = 10;
 
 #[derive(Serialize)]
-pub(super) struct WriteProbeReport {
-    /// The probes that were in flight within about 200 ms of the end of a transfer.
-    at_cutovers: LatencySummary,
-    others: LatencySummary,
+pub(crate) struct WriteProbeReport {
+    /// The probes that were in flight within about 200 ms of the end of a transfer, or of the switch of a split.
+    pub at_cutovers: LatencySummary,
+    pub others: LatencySummary,
 }
 
-pub(super) struct WriteProbe {
+pub(crate) struct WriteProbe {
     stop_receiver: oneshot::Receiver<()>,
     task: JoinHandle<Vec<Sample>>,
 }
