@@ -53,7 +53,9 @@ fn guarantees_hold_during_changes_of_vector_names() {
 
 #[test]
 fn guarantees_hold_during_splits() {
-    run_seed_batch(100_000 / SEEDS_PER_TEST);
+    for seed in 100_000..100_008 {
+        run_random_faults(seed);
+    }
 }
 
 #[test]

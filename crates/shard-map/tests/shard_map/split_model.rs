@@ -212,10 +212,11 @@ impl Model {
                 add_state(&|state| state.writes[id].is_acknowledged = true);
             }
             let may_take_effect = write.is_sent_to_parent && write.parent_outcome != Some(false);
+            let can_reroute = !may_take_effect || !self.has_rule(Rule::UnknownOutcomeIsNotRerouted);
             if self.is_switched(state)
                 && !write.is_sent_to_child
                 && !write.is_acknowledged
-                && !(may_take_effect && self.has_rule(Rule::UnknownOutcomeIsNotRerouted))
+                && can_reroute
                 && (state.nodes.iter()).any(|node| matches!(node.child, Child::Serving { .. }))
             {
                 add_state(&|state| {
