@@ -41,11 +41,12 @@ impl KeptCovers {
     }
 
     /// Ignores `cpu_permille` if the current snapshot has the node.
-    pub fn get_signals(&mut self, node_id: NodeId, cpu_permille: u16) -> LoadSignals {
+    pub fn get_signals(&mut self, node_id: NodeId, cpu_permille: u16, share: f64) -> LoadSignals {
         let get_ratio = || self.latency_ratios.get(&node_id).copied().unwrap_or(1.0);
         let (cpu_permille, latency_ratio) =
             *(self.snapshots.entry(node_id)).or_insert_with(|| (cpu_permille, get_ratio()));
         LoadSignals {
+            share,
             cpu_permille,
             pending_read_count: 0,
             latency_ratio: latency_ratio / MAX_TYPICAL_LATENCY_RATIO,
@@ -66,13 +67,14 @@ impl KeptCovers {
         }
     }
 
-    /// Chooses among `nodes`, which are a shard's usable replicas with their CPU permille.
+    /// Chooses among `nodes`, which are a shard's usable replicas with their CPU permille and share.
     pub fn choose_node(
         &mut self,
         own_id: NodeId,
-        nodes: impl Iterator<Item = (NodeId, u16)>,
+        nodes: impl Iterator<Item = (NodeId, u16, f64)>,
     ) -> Option<NodeId> {
-        let mut nodes = Vec::from_iter(nodes.map(|(id, cpu)| (id, self.get_signals(id, cpu))));
+        let mut nodes =
+            Vec::from_iter(nodes.map(|(id, cpu, share)| (id, self.get_signals(id, cpu, share))));
         // The offset keeps one coordinator from being near a threshold for all shards.
         let offset = nodes.first()?.0.0 as f64 * std::f64::consts::SQRT_2;
         let is_fast = |(_, signals): &(NodeId, LoadSignals)| {
@@ -99,7 +101,7 @@ mod tests {
     const REPLICA_IDS: [NodeId; 3] = [NodeId(7), NodeId(47), NodeId(87)];
 
     fn choose_replica(covers: &mut KeptCovers, own_id: u64, cpu_permilles: [u16; 3]) -> NodeId {
-        let nodes = REPLICA_IDS.into_iter().zip(cpu_permilles);
+        let nodes = itertools::izip!(REPLICA_IDS, cpu_permilles, [1.0; 3]);
         covers.choose_node(NodeId(own_id), nodes).unwrap()
     }
 

@@ -1,6 +1,6 @@
 //! Chooses the replicas of a read, and when to hedge it. See `journal/decisions/read-routing.md`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::{CollectionConfig, NodeId, ShardId};
 use liveshard_shard_map::Collection;
@@ -9,7 +9,11 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    kept_covers::KeptCovers, replica_lags::omit_lagging_replicas, replica_weights::choose_candidate,
+    Assignment,
+    cover_plans::CoverPlans,
+    kept_covers::KeptCovers,
+    replica_lags::omit_lagging_replicas,
+    replica_weights::{MIN_SHARE, choose_candidate, draw_index},
 };
 
 /// From this many nodes per read, messages and the slowest node matter more than scan time.
@@ -30,6 +34,8 @@ const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(25);
 /// A local read needs no round trip, so it is chosen unless it has this many more pending reads.
 const REMOTE_COST: u32 = 8;
+/// A node without a share already gets its part of the reads through earlier shards.
+const SURPLUS_COST: u32 = 4;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
 /// The hedge delay as a multiple of the mean latency.
 const HEDGE_DELAY_FACTOR: u32 = 4;
@@ -43,12 +49,6 @@ const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
 /// The stall delay as a multiple of the hedge delay, and its growth per slow node.
 const STALL_DELAY_FACTOR: u32 = 8;
 
-/// The shards that one node serves for a read.
-pub struct Assignment {
-    pub node_id: NodeId,
-    pub shard_ids: Vec<ShardId>,
-}
-
 /// How a read chooses among the replicas of a shard.
 #[derive(Clone, Copy)]
 enum Policy {
@@ -60,6 +60,7 @@ enum Policy {
 
 pub struct ReadRouter {
     transport: Transport,
+    plans: CoverPlans,
     state: Mutex<RouterState>,
 }
 
@@ -91,6 +92,7 @@ impl ReadRouter {
     pub fn new(transport: Transport) -> Self {
         Self {
             transport,
+            plans: CoverPlans::default(),
             state: Mutex::default(),
         }
     }
@@ -126,12 +128,12 @@ impl ReadRouter {
 
     /// Assigns each of `shard_ids` to exactly one node, or returns a shard with no usable replica.
     ///
-    /// A read pays for each node that it contacts, so a shard goes to an already chosen node if it
-    /// can, and otherwise to its least loaded replica. Wide reads that are `is_short` keep their
-    /// nodes, so that their parts share frames.
+    /// A read pays for each node that it contacts, so a shard goes to an already chosen node if the
+    /// collection's `CoverPlan` allows it, and otherwise to its least loaded replica. Wide reads that
+    /// are `is_short` keep their nodes, so that their parts share frames.
     pub fn assign_shards(
         &self,
-        collection: &Collection,
+        collection: &Arc<Collection>,
         shard_ids: &[ShardId],
         is_short: bool,
         is_excluded: impl Fn(NodeId, ShardId) -> bool,
@@ -142,76 +144,73 @@ impl ReadRouter {
             (true, false) => Policy::Random,
             (true, true) => Policy::Kept,
         };
+        let seed = match policy {
+            Policy::Kept => self.transport.get_node_id().0 as u32,
+            _ => self.state.lock().rotation,
+        };
         if is_wide {
             self.state.lock().covers.refresh_snapshot(Instant::now());
         }
-        let mut assignments: Vec<Assignment> = Vec::new();
-        for &shard_id in shard_ids {
+        let is_excluded = &is_excluded;
+        let list_usable_nodes = |shard_id: ShardId| {
             let replicas = (collection.shards[shard_id.0 as usize].replicas.iter())
-                .filter(|replica| !is_excluded(replica.node_id, shard_id));
-            let node_ids = omit_lagging_replicas(&self.transport, replicas);
-            let chosen = assignments.iter_mut().find(|assignment| {
-                node_ids
-                    .clone()
-                    .any(|node_id| node_id == assignment.node_id)
-            });
-            match chosen {
-                Some(assignment) => assignment.shard_ids.push(shard_id),
-                None => {
-                    let node_id = self.choose_node(node_ids, policy).ok_or(shard_id)?;
-                    assignments.push(Assignment {
-                        node_id,
-                        shard_ids: vec![shard_id],
-                    });
-                }
-            }
-        }
-        Ok(assignments)
+                .filter(move |replica| !is_excluded(replica.node_id, shard_id));
+            omit_lagging_replicas(&self.transport, replicas)
+        };
+        let plan = self.plans.get_plan(&self.transport, collection);
+        plan.assign_shards(shard_ids, seed, list_usable_nodes, |candidates| {
+            self.choose_node(candidates, policy)
+        })
     }
 
+    /// `candidates` are nodes with their shares.
     fn choose_node(
         &self,
-        node_ids: impl Iterator<Item = NodeId>,
+        candidates: impl Iterator<Item = (NodeId, f64)>,
         policy: Policy,
     ) -> Option<NodeId> {
-        let mut nodes: Vec<_> = node_ids
-            .map(|node_id| (node_id, self.transport.get_peer_status(node_id)))
-            .filter(|(_, status)| !status.is_down)
+        let mut nodes: Vec<_> = candidates
+            .map(|(node_id, share)| (node_id, self.transport.get_peer_status(node_id), share))
+            .filter(|(_, status, _)| !status.is_down)
             .collect();
         let state = &mut *self.state.lock();
         state.rotation = state.rotation.wrapping_add(0x9e37_79b9);
         let get_load = |node_id| state.loads.get(&node_id).copied().unwrap_or_default();
         // A node that has just started needs a second to find that an unreachable peer is down.
-        let is_preferred = |&(node_id, status): &(NodeId, PeerStatus)| {
+        let is_preferred = |&(node_id, status, _): &(NodeId, PeerStatus, f64)| {
             status.is_responsive() && !get_load(node_id).is_penalized()
         };
         if nodes.iter().any(is_preferred) {
             nodes.retain(is_preferred);
         }
         let own_id = self.transport.get_node_id();
+        let sample = f64::from(state.rotation) / 2_f64.powi(32);
         match policy {
             Policy::Kept => {
                 let nodes = nodes.iter();
-                let nodes = nodes.map(|(node_id, status)| (*node_id, status.gauges.cpu_permille));
+                let nodes =
+                    nodes.map(|&(id, status, share)| (id, status.gauges.cpu_permille, share));
                 state.covers.choose_node(own_id, nodes)
             }
             Policy::Random => {
-                let candidates = Vec::from_iter(nodes.iter().map(|&(node_id, status)| {
+                let candidates = Vec::from_iter(nodes.iter().map(|&(node_id, status, share)| {
                     let mut signals =
-                        (state.covers).get_signals(node_id, status.gauges.cpu_permille);
+                        (state.covers).get_signals(node_id, status.gauges.cpu_permille, share);
                     signals.pending_read_count = get_load(node_id).pending_read_count;
                     signals
                 }));
-                let sample = f64::from(state.rotation) / 2_f64.powi(32);
                 choose_candidate(&candidates, sample).map(|index| nodes[index].0)
             }
             Policy::LeastPending => {
-                let first_index = ((state.rotation >> 16) as usize).checked_rem(nodes.len())?;
+                let shares = nodes.iter().map(|node| node.2.max(MIN_SHARE));
+                let first_index = draw_index(shares, sample)?;
                 nodes.rotate_left(first_index);
-                nodes.into_iter().map(|(id, _)| id).min_by_key(|&node_id| {
+                let node = nodes.into_iter().min_by_key(|&(node_id, _, share)| {
                     get_load(node_id).pending_read_count
                         + u32::from(node_id != own_id) * REMOTE_COST
-                })
+                        + u32::from(share == 0.0) * SURPLUS_COST
+                });
+                node.map(|(node_id, ..)| node_id)
             }
         }
     }

@@ -15,10 +15,14 @@ const MAX_CPU_RATIO: f64 = 1.25;
 const MIN_CPU_PERMILLE: u16 = 50;
 const LATENCY_EXPONENT: i32 = 3;
 const PENDING_READ_EXPONENT: i32 = 2;
+/// Replaces a lower share, so that the load decides among nodes without one.
+pub(crate) const MIN_SHARE: f64 = 1e-3;
 
 /// What a coordinator knows of the node of one replica.
 #[derive(Clone, Copy)]
 pub(crate) struct LoadSignals {
+    /// The weight that the `CoverPlan` gives the node.
+    pub share: f64,
     pub cpu_permille: u16,
     pub pending_read_count: u32,
     /// The node's recent latency divided by the mean of all nodes.
@@ -29,13 +33,21 @@ pub(crate) struct LoadSignals {
 pub(crate) fn choose_candidate(candidates: &[LoadSignals], sample: f64) -> Option<usize> {
     let get_cpu = |signals: &LoadSignals| signals.cpu_permille.max(MIN_CPU_PERMILLE);
     let median_cpu = (candidates.iter().map(get_cpu).sorted()).nth(candidates.len() / 2)?;
-    let mut weights = candidates.iter().map(|signals| {
+    let weights = candidates.iter().map(|signals| {
         let cpu_ratio = f64::from(get_cpu(signals)) / f64::from(median_cpu);
         let cost = (cpu_ratio.clamp(MIN_CPU_RATIO, MAX_CPU_RATIO)).powi(CPU_EXPONENT)
             * signals.latency_ratio.max(1.0).powi(LATENCY_EXPONENT)
             * f64::from(1 + signals.pending_read_count).powi(PENDING_READ_EXPONENT);
-        cost.recip()
+        signals.share.max(MIN_SHARE) / cost
     });
+    draw_index(weights, sample)
+}
+
+/// Returns an index into `weights` with a probability in proportion to its weight.
+pub(crate) fn draw_index(
+    mut weights: impl Iterator<Item = f64> + Clone,
+    sample: f64,
+) -> Option<usize> {
     let (threshold, mut cumulative_weight) = (sample * weights.clone().sum::<f64>(), 0.0);
     weights.position(|weight| {
         cumulative_weight += weight;
@@ -48,6 +60,7 @@ mod tests {
     use super::*;
 
     const TYPICAL: LoadSignals = LoadSignals {
+        share: 1.0,
         cpu_permille: 500,
         pending_read_count: 0,
         latency_ratio: 1.0,
@@ -59,6 +72,7 @@ mod tests {
             cpu_permille,
             pending_read_count,
             latency_ratio,
+            ..TYPICAL
         };
         (0..100)
             .map(|index| (f64::from(index) + 0.5) / 100.0)

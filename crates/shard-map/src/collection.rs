@@ -16,6 +16,8 @@ use crate::{BackupSchedule, ProbeBudgets, SplitOrigin, Transfer, transfer::chain
 
 pub const MAX_REPLICATION_FACTOR: u32 = 128;
 pub const MAX_SHARD_COUNT: u32 = 4096;
+/// From about this size, the scan of a shard costs more than the visit of its node.
+const LARGE_SHARD_VECTOR_COUNT: u64 = 4_000_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Collection {
@@ -48,6 +50,12 @@ pub struct VectorChanges {
 }
 
 impl Collection {
+    /// Whether the cost of a search on a node depends mostly on how many of its shards it scans.
+    pub fn has_large_shards(&self) -> bool {
+        let min_vector_count = LARGE_SHARD_VECTOR_COUNT * self.shards.len() as u64;
+        (self.codebooks.values()).any(|codebook| codebook.trained_vector_count >= min_vector_count)
+    }
+
     /// Returns `None` if the vector names have never changed.
     pub fn get_shard_schema(&self) -> Option<&ShardSchema> {
         Some(&self.vector_changes.as_ref()?.shard_schema)
