@@ -2,6 +2,7 @@ mod commands;
 mod controller;
 mod fixture;
 mod guards;
+mod interleaving;
 mod membership;
 mod node_majority;
 mod operations;

@@ -19,7 +19,7 @@ fn run_operation(fixture: &mut Fixture, command: OperationCommand) {
     fixture.run_command(Command::Operation(command));
 }
 
-fn run_rebalance(fixture: &mut Fixture, clears_pins: bool) {
+pub fn run_rebalance(fixture: &mut Fixture, clears_pins: bool) {
     let requests = fixture.get_planner().plan_rebalance(clears_pins);
     run_operation(
         fixture,

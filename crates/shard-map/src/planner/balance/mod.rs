@@ -1,6 +1,8 @@
 //! Plans the moves that fill new nodes, separate racks and rebalance the cluster. A plan is queued
 //! whole, because its moves keep replica sets aligned only together. See `journal/decisions/rebalancing.md`.
 
+mod interleaving;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, BinaryHeap},
@@ -30,9 +32,14 @@ enum Goal {
 const BALANCE_GOALS: &[Goal] = &[Goal::CollectionBalance, Goal::TotalBalance];
 
 impl Planner<'_> {
-    /// Plans moves to all nodes. With `ignores_pins`, they may revert operators' moves.
+    /// Plans moves to all nodes, and interleaves the replica sets of large shards. With `ignores_pins`, they may revert operators' moves.
     pub fn plan_rebalance(&self, ignores_pins: bool) -> Vec<TransferRequest> {
-        self.plan_moves(self.map.nodes.keys().copied(), ignores_pins, BALANCE_GOALS)
+        let (mut balancer, mut layouts) =
+            self.run_balancer(self.map.nodes.keys().copied(), ignores_pins, BALANCE_GOALS);
+        for layout in layouts.iter_mut().filter(|layout| layout.has_large_shards) {
+            balancer.interleave_layout(layout);
+        }
+        balancer.requests
     }
 
     /// Waits until no node has joined for the rebuild delay, so that nodes which are added together
@@ -101,6 +108,17 @@ impl Planner<'_> {
         ignores_pins: bool,
         goals: &[Goal],
     ) -> Vec<TransferRequest> {
+        self.run_balancer(target_ids, ignores_pins, goals)
+            .0
+            .requests
+    }
+
+    fn run_balancer(
+        &self,
+        target_ids: impl Iterator<Item = NodeId>,
+        ignores_pins: bool,
+        goals: &[Goal],
+    ) -> (Balancer<'_>, Vec<Layout>) {
         let target_ids = target_ids
             .filter(|&id| self.is_eligible_for_balancing(id))
             .collect_vec();
@@ -122,7 +140,7 @@ impl Planner<'_> {
                 balancer.balance_layout(layout, &target_ids, goal);
             }
         }
-        balancer.requests
+        (balancer, layouts)
     }
 
     /// Whether the node may give and receive replicas for balance.
@@ -167,6 +185,7 @@ impl ReplicaCounts {
 struct Layout {
     shards: Vec<ShardLayout>,
     counts: ReplicaCounts,
+    has_large_shards: bool,
 }
 
 struct ShardLayout {
@@ -192,6 +211,7 @@ impl Layout {
         Self {
             counts: shards.clone().flat_map(|shard| shard.node_ids).collect(),
             shards: shards.collect(),
+            has_large_shards: collection.has_large_shards(),
         }
     }
 }
@@ -252,7 +272,7 @@ impl Balancer<'_> {
                 && let Some(best) = self.find_best_move(layout, to_id, goal)
                 && best.is_improvement(goal)
             {
-                self.record_move(layout, &best, to_id);
+                self.record_move(layout, best.shard_index, best.from_id, to_id);
                 targets.push(get_priority(self, layout, to_id));
             }
         }
@@ -289,8 +309,14 @@ impl Balancer<'_> {
             .max()
     }
 
-    fn record_move(&mut self, layout: &mut Layout, candidate: &CandidateMove, to_id: NodeId) {
-        let (shard, from_id) = (&mut layout.shards[candidate.shard_index], candidate.from_id);
+    fn record_move(
+        &mut self,
+        layout: &mut Layout,
+        shard_index: usize,
+        from_id: NodeId,
+        to_id: NodeId,
+    ) {
+        let shard = &mut layout.shards[shard_index];
         shard.node_ids.retain(|&id| id != from_id);
         shard.node_ids.push(to_id);
         shard.pinned_node_ids.extend([from_id, to_id]);
