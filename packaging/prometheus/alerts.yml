@@ -126,3 +126,27 @@ groups:
         annotations:
           runbook: docs/runbooks.md#a-certificate-is-expiring
           summary: The certificate of {{ $labels.instance }} expires within 14 days.
+      - alert: LiveshardBackupOverdue
+        expr: >-
+          max(liveshard_cluster_overdue_backups unless on (instance) liveshard:minority_view) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          runbook: docs/runbooks.md#a-backup-schedule-is-behind
+          summary: "{{ $value }} collections have missed a scheduled backup. Run `liveshard status`."
+      - alert: LiveshardArchiveLagging
+        expr: >-
+          max(liveshard_cluster_archive_lag_seconds unless on (instance) liveshard:minority_view) > 60
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          runbook: docs/runbooks.md#a-backup-schedule-is-behind
+          summary: The backup store lacks the writes of the last {{ $value | humanizeDuration }}.
+      - alert: LiveshardArchiveGap
+        expr: >-
+          max(liveshard_cluster_archive_gaps unless on (instance) liveshard:minority_view) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          runbook: docs/runbooks.md#a-backup-schedule-is-behind
+          summary: "{{ $value }} collections cannot be restored to the present. Run `liveshard status`."

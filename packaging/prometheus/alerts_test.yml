@@ -118,3 +118,29 @@ tests:
             exp_annotations:
               runbook: docs/runbooks.md#a-certificate-is-expiring
               summary: The certificate of expiring expires within 14 days.
+  - name: a backup schedule without its store
+    interval: 1m
+    input_series:
+      - series: 'liveshard_cluster_overdue_backups{instance="node1"}'
+        values: 0+0x10 1+0x20
+      - series: 'liveshard_cluster_archive_lag_seconds{instance="node1"}'
+        values: 3+0x10 120+0x20
+      - series: 'liveshard_cluster_archive_gaps{instance="node1"}'
+        values: 0+0x10 1+0x20
+    alert_rule_test:
+      - { alertname: LiveshardArchiveLagging, eval_time: 10m, exp_alerts: [] }
+      - { alertname: LiveshardArchiveGap, eval_time: 20m, exp_alerts: [] }
+      - alertname: LiveshardBackupOverdue
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              runbook: docs/runbooks.md#a-backup-schedule-is-behind
+              summary: 1 collections have missed a scheduled backup. Run `liveshard status`.
+      - alertname: LiveshardArchiveLagging
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              runbook: docs/runbooks.md#a-backup-schedule-is-behind
+              summary: The backup store lacks the writes of the last 2m 0s.

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 
 import httpx
@@ -217,6 +218,21 @@ def test_backups(tmp_path: Path) -> None:
         page.replacements["NAME"] = json.loads(response)["result"]["name"]
         page.run_command("curl -X POST localhost:6333/backups")
         assert count_points(http, "products_restored") == POINT_COUNT
+
+
+def test_point_in_time_restore(cluster: SecureCluster) -> None:
+    page = ManualPage("docs/point-in-time-restore.md", cluster.page.working_directory)
+    page.environment, http = cluster.page.environment, cluster.connect_http(0)
+    create_products(http, 2)
+    page.run_command("liveshard backup schedule")
+    page.replacements["TIME"] = datetime.now(UTC).isoformat()
+    http.post("/collections/products/points/delete", json={"filter": {}}).raise_for_status()
+    assert "Window:" in page.run_command("liveshard status")
+    for command in page.commands[1:5]:
+        page.run_command(command)
+    assert count_points(http, "products_restored") == POINT_COUNT
+    assert count_points(http, "products") == 0
+    page.assert_all_commands_ran()
 
 
 def test_recovery(tmp_path: Path, cluster: SecureCluster) -> None:

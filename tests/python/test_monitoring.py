@@ -127,6 +127,15 @@ def test_responses_match_the_openapi_document(http: httpx.Client) -> None:
     backup = check_request("POST /collections/{name}/backups", name="source")["result"]["name"]
     check_request("POST /backups/{backup}/verify", backup=backup)
     check_request("POST /backups/{backup}/restore", {"collection_name": "copy"}, backup=backup)
+    route = "/collections/{name}/backups"
+    policy = {"interval_seconds": 3600, "retention_seconds": 7200}
+    check_request(f"PUT {route}/schedule", policy, name="source")
+    assert check_request(f"GET {route}/windows", name="source")["result"]
+    restore = {"collection_name": "latest", "time": "latest"}
+    check_request(f"POST {route}/restore", restore, name="source")
+    assert check_request("GET /cluster/overview")["result"]["backup_schedules"]
+    assert "liveshard_cluster_archive_gaps 0\n" in http.get("/metrics/cluster").text
+    check_request(f"DELETE {route}/schedule", name="source")
     http.post("/collections/source/points/count", json={}).raise_for_status()
     wait_until(lambda: fetch_result(http, "/cluster/history")["operations"]["read"])
     paths = ["/cluster/events", "/cluster/history", "/cluster/overview", "/profiler/slow_requests"]

@@ -126,6 +126,55 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Backup" }
         default: { $ref: "#/components/responses/Error" }
+  /collections/{name}/backups/schedule:
+    put:
+      operationId: setBackupSchedule
+      summary: Repeat and expire backups, and archive the logs. Returns once the present can be restored.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/ScheduleRequest" }
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeBackupSchedule
+      summary: End the schedule, and keep its backups and archived logs.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
+  /collections/{name}/backups/windows:
+    get:
+      operationId: listRestoreWindows
+      summary: List the times to which the store can restore a collection, which need not exist.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+        - $ref: "#/components/parameters/SourceClusterId"
+      responses:
+        "200": { $ref: "#/components/responses/WindowList" }
+        default: { $ref: "#/components/responses/Error" }
+  /collections/{name}/backups/restore:
+    post:
+      operationId: restoreToTime
+      summary: Restore a collection as of a time into a missing or never-written collection.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+        - $ref: "#/components/parameters/SourceClusterId"
+        - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/TimeRestoreRequest" }
+      responses:
+        "200": { $ref: "#/components/responses/TimeRestore" }
+        default: { $ref: "#/components/responses/Error" }
   /collections/{name}/split:
     get:
       operationId: getSplit
@@ -301,6 +350,11 @@ components:
       in: query
       description: Also upload the files that the previous backup has.
       schema: { type: boolean, default: false }
+    SourceClusterId:
+      name: source_cluster_id
+      in: query
+      description: The cluster that archived the collection. Defaults to this one, or else to the only one.
+      schema: { type: string }
     Wait:
       name: wait
       in: query
@@ -433,6 +487,20 @@ components:
           schema:
             $ref: "#/components/schemas/Envelope"
             properties: { result: { $ref: "#/components/schemas/RestoreId" } }
+    TimeRestore:
+      description: The restore
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/TimeRestore" } }
+    WindowList:
+      description: The windows, oldest first
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { type: array, items: { $ref: "#/components/schemas/Window" } } }
     RestoreList:
       description: The restores
       content:
@@ -502,6 +570,7 @@ components:
         transfers: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
         placement_problems: { type: array, items: { $ref: "#/components/schemas/PlacementProblem" } }
         cluster_conflicts: { type: array, items: { type: string } }
+        backup_schedules: { type: array, items: { $ref: "#/components/schemas/Schedule" } }
         disk_waits: { type: array, items: { $ref: "#/components/schemas/DiskWait" } }
         majority_loss:
           type: [object, "null"]
@@ -710,9 +779,11 @@ components:
         size_bytes, uploaded_bytes, remaining_bytes]
       properties:
         name: { type: string }
+        cluster_id: { type: string }
         collection_name: { type: string }
         creation_time: { type: string, format: date-time }
         status: { enum: [complete, incomplete] }
+        is_scheduled: { type: boolean }
         shard_number: { type: integer }
         points_count: { type: integer }
         size_bytes: { type: integer }
@@ -724,6 +795,44 @@ components:
       properties:
         valid: { type: boolean }
         errors: { type: array, items: { type: string } }
+    ScheduleRequest:
+      type: object
+      required: [interval_seconds, retention_seconds]
+      properties:
+        interval_seconds: { type: integer, minimum: 10 }
+        retention_seconds: { type: integer, minimum: 10 }
+    Schedule:
+      type: object
+      required: [collection_name, interval_seconds, retention_seconds, backup_age_seconds,
+        archive_lag_seconds, needs_backup, windows]
+      properties:
+        collection_name: { type: string }
+        interval_seconds: { type: integer }
+        retention_seconds: { type: integer }
+        backup_age_seconds: { type: [integer, "null"] }
+        archive_lag_seconds: { type: [integer, "null"] }
+        needs_backup: { type: boolean, description: "The present is in a gap, which the next backup ends" }
+        windows: { type: array, items: { $ref: "#/components/schemas/Window" } }
+    Window:
+      type: object
+      required: [start_time, end_time]
+      properties:
+        start_time: { type: string, format: date-time }
+        end_time: { type: string, format: date-time }
+    TimeRestoreRequest:
+      type: object
+      required: [collection_name, time]
+      properties:
+        collection_name: { type: string }
+        time: { type: string, description: "An RFC 3339 time with an offset, or `latest`" }
+        replication_factor: { type: [integer, "null"] }
+    TimeRestore:
+      type: object
+      required: [id, time, backup]
+      properties:
+        id: { type: [integer, "null"] }
+        time: { type: string, format: date-time }
+        backup: { type: string }
     RestoreRequest:
       type: object
       required: [collection_name]

@@ -28,6 +28,7 @@ pub async fn stream_checkpoint_archive(
         config,
         codebooks: Default::default(),
         manifests: [(shard_id, file)].into(),
+        replay: None,
     };
     let source: Arc<dyn ChunkSource> = Arc::new(CheckpointSource(runtime.clone(), checkpoint));
     stream_archive(SnapshotReader {

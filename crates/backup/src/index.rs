@@ -10,7 +10,7 @@ use liveshard_model::{
 use liveshard_shard_map::CodebookInfo;
 use liveshard_storage::{FileDescriptor, Manifest};
 
-use crate::format::INDEX_FORMAT;
+use crate::{LogReplay, format::INDEX_FORMAT};
 
 /// The index, a manifest and a chunk are each buffered whole.
 pub(crate) const MAX_INDEX_BYTES: u64 = 16 << 20;
@@ -29,6 +29,9 @@ pub struct SnapshotIndex {
     pub codebooks: BTreeMap<VectorName, CodebookInfo>,
     /// The file that holds the manifest of each shard.
     pub manifests: BTreeMap<ShardId, FileDescriptor>,
+    /// Since cluster version 4. Only the shard map holds such an index, for a restore to a time. `config`
+    /// and `codebooks` are then those of the replayed manifests.
+    pub replay: Option<LogReplay>,
 }
 
 /// A data file or a codebook, with the shards that need it.
@@ -97,7 +100,7 @@ impl SnapshotIndex {
 
     pub(crate) fn decode_manifest(&self, content: &[u8]) -> Result<Manifest> {
         let manifest = Manifest::from_bytes(content).map_err(build_format_error)?;
-        if !manifest.has_vectors(&self.config.vectors) {
+        if self.replay.is_none() && !manifest.has_vectors(&self.config.vectors) {
             return Err(build_format_error(
                 "a manifest and the index have different vector parameters",
             ));

@@ -9,6 +9,7 @@ mod archive;
 mod checkpoint_archive;
 mod format;
 mod index;
+mod log_archive;
 mod object_stream;
 mod plan;
 mod protocol;
@@ -21,6 +22,10 @@ mod verification;
 pub use archive::{ArchiveReader, compute_checksum, stream_archive};
 pub use checkpoint_archive::stream_checkpoint_archive;
 pub use index::{SnapshotFile, SnapshotIndex, list_files};
+pub use log_archive::{
+    ArchiveBase, Chain, ChainLink, LogReplay, ScheduledBackup, SegmentKey, SegmentKind,
+    compute_windows, merge_windows,
+};
 pub use plan::BackupPlan;
 pub use protocol::get_directory;
 pub use reader::SnapshotReader;

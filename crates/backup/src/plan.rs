@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
-use liveshard_model::{BackupInfo, ContentHash, Error, NodeId, Result, ShardId};
+use liveshard_model::{BackupInfo, ConfigRecord, ContentHash, Error, NodeId, Result, ShardId};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 
-use crate::{BackupSummary, SnapshotIndex, format::PLAN_FORMAT};
+use crate::{ArchiveBase, BackupSummary, SnapshotIndex, format::PLAN_FORMAT};
 
 #[derive(Clone, Debug)]
 pub struct BackupPlan {
@@ -17,6 +17,10 @@ pub struct BackupPlan {
     pub holder_ids: BTreeMap<ShardId, NodeId>,
     /// For each file, its size in bytes and the name of the backup that uploads it.
     pub files: BTreeMap<ContentHash, (u64, String)>,
+    /// Since cluster version 4. Only a scheduled backup has it.
+    pub base: Option<ArchiveBase>,
+    /// Present with `base`. Unlike `SnapshotIndex::config`, it was read after the capture.
+    pub config_record: Option<ConfigRecord>,
 }
 
 impl BackupPlan {

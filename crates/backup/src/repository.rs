@@ -19,7 +19,7 @@ use liveshard_model::{
 use liveshard_runtime::{Backoff, BulkClass, Runtime};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 use liveshard_storage::{Checkpoint, FileDescriptor};
-use liveshard_transfer::{ChunkSource, ShardSnapshot, SnapshotSources};
+use liveshard_transfer::{ArchivedLog, ChunkSource, ShardSnapshot, SnapshotSources};
 use liveshard_transport::{Rpc, Transport};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -400,6 +400,18 @@ impl SnapshotSources for Repository {
             manifest,
             source: reader.sources[&shard_id].clone(),
         })
+    }
+
+    async fn open_log(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+    ) -> Result<Option<ArchivedLog>> {
+        let Some(replay) = SnapshotIndex::from_bytes(&contents.index)?.replay else {
+            return Ok(None);
+        };
+        let log = (self.require_store()?).open_log(&self.runtime, replay, shard_id);
+        log.await.map(Some)
     }
 
     fn get_layout(

@@ -28,7 +28,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use liveshard_model::{
-    BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result, limits::Limit,
+    ArchiveId, BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result, limits::Limit,
 };
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::ChunkSource;
@@ -59,7 +59,7 @@ const MAX_SCAN_ATTEMPT_COUNT: u32 = 10;
 /// Several clusters may share one store. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct BackupStore {
-    objects: Arc<dyn ObjectStore>,
+    pub(crate) objects: Arc<dyn ObjectStore>,
     url: Arc<str>,
 }
 
@@ -247,18 +247,26 @@ impl BackupStore {
             .await?;
         for _ in 0..MAX_SCAN_ATTEMPT_COUNT {
             if let Some(paths) = self.find_garbage().await? {
-                let mut results = self
-                    .objects
-                    .delete_stream(stream::iter(paths).map(Ok).boxed());
-                while let Some(result) = results.next().await {
-                    ignore_not_found(result.map_err(convert_error))?;
-                }
-                return Ok(());
+                return self.delete_objects(paths).await;
             }
         }
         Err(Error::Overloaded(format!(
             "Backup `{name}` is deleted, but concurrent deletions delayed the removal of its files"
         )))
+    }
+
+    pub(crate) async fn delete_objects(&self, paths: BTreeSet<Path>) -> Result<()> {
+        let mut results = (self.objects).delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            ignore_not_found(result.map_err(convert_error))?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` unless `name` is a scheduled backup with a valid plan.
+    pub async fn find_archive_id(&self, name: &str) -> Option<ArchiveId> {
+        check_name_length(name).ok()?;
+        Some(self.read_plan(name).await.ok()?.base?.archive_id)
     }
 
     pub(crate) async fn open_backup(&self, name: &str) -> Result<Arc<BackupSource>> {
@@ -479,7 +487,7 @@ impl BackupStore {
     }
 
     /// Returns each summary with whether its backup is complete, oldest first.
-    async fn list_summaries(&self) -> Result<Vec<(BackupSummary, bool)>> {
+    pub(crate) async fn list_summaries(&self) -> Result<Vec<(BackupSummary, bool)>> {
         let completed_names = &self.list_names(COMPLETED_PREFIX).await?;
         let deleted_names = self.list_names(DELETED_PREFIX).await?;
         let names = &self.list_names(PLANS_PREFIX).await? - &deleted_names;
@@ -574,7 +582,12 @@ impl BackupStore {
         ignore_not_found(result.map(|object| object.size))
     }
 
-    async fn write_object(&self, prefix: &str, name: &str, content: Bytes) -> Result<()> {
+    pub(crate) async fn write_object(
+        &self,
+        prefix: &str,
+        name: &str,
+        content: Bytes,
+    ) -> Result<()> {
         let result = self
             .objects
             .put(&Path::from_iter([prefix, name]), content.into())
@@ -689,7 +702,7 @@ fn is_timeout(error: &object_store::Error) -> bool {
     matches!(error, object_store::Error::Generic { source, .. } if source.is::<Elapsed>())
 }
 
-fn convert_error(error: object_store::Error) -> Error {
+pub(crate) fn convert_error(error: object_store::Error) -> Error {
     match error {
         object_store::Error::NotFound { path, .. } => {
             Error::NotFound(format!("The backup store has no object {path}"))

@@ -6,7 +6,7 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use liveshard_model::{BackupInfo, ClusterId};
 
-use crate::{BackupPlan, format::SUMMARY_FORMAT};
+use crate::{ArchiveBase, BackupPlan, format::SUMMARY_FORMAT};
 
 const TIMESTAMP_LENGTH: usize = "YYYY-MM-DD-hh-mm-ss".len();
 
@@ -23,6 +23,7 @@ pub struct BackupSummary {
     /// The timestamp in the name of the oldest backup that uploaded one of the files. It sorts by
     /// time, and never decreases from a parent to its increment.
     pub(crate) oldest_upload_time: Option<String>,
+    pub(crate) base: Option<ArchiveBase>,
 }
 
 impl BackupSummary {
@@ -41,6 +42,7 @@ impl BackupSummary {
             size_bytes: files.map(|(size_bytes, _)| size_bytes).sum(),
             uploaded_bytes: uploaded_files.map(|(size_bytes, _)| size_bytes).sum(),
             oldest_upload_time: timestamps.min().map(str::to_owned),
+            base: plan.base.clone(),
         }
     }
 
@@ -55,9 +57,11 @@ impl BackupSummary {
     pub(crate) fn into_info(self, is_complete: bool) -> BackupInfo {
         BackupInfo {
             name: self.name,
+            cluster_id: self.cluster_id,
             collection_name: self.collection_name,
             creation_time: self.creation_time,
             is_complete,
+            is_scheduled: self.base.is_some(),
             shard_count: self.shard_count,
             point_count: self.point_count,
             size_bytes: self.size_bytes,

@@ -35,6 +35,7 @@ fn create_plan() -> BackupPlan {
         },
         codebooks: [("a".into(), codebook)].into(),
         manifests: [(ShardId(2), FileDescriptor::from_content(b"manifest", 5))].into(),
+        replay: None,
     };
     BackupPlan {
         name: "backup".into(),
@@ -42,6 +43,8 @@ fn create_plan() -> BackupPlan {
         point_count: 10,
         holder_ids: [(ShardId(2), NodeId(11))].into(),
         files: [(ContentHash([0xcd; 32]), (12, "parent".into()))].into(),
+        base: None,
+        config_record: None,
     }
 }
 

@@ -192,9 +192,14 @@ impl Cluster {
     }
 
     /// The reachable node with the lowest id does the work that belongs to no particular node.
+    pub fn find_first_reachable_node(&self, map: &ShardMap) -> NodeId {
+        let mut lower_ids = map.nodes.range(..self.get_node_id()).map(|(&id, _)| id);
+        (lower_ids.find(|&id| self.membership.transport.get_peer_status(id).is_reachable))
+            .unwrap_or(self.get_node_id())
+    }
+
     pub fn is_first_reachable_node(&self, map: &ShardMap) -> bool {
-        let mut lower_nodes = map.nodes.range(..self.get_node_id());
-        !lower_nodes.any(|(&id, _)| self.membership.transport.get_peer_status(id).is_reachable)
+        self.find_first_reachable_node(map) == self.get_node_id()
     }
 
     async fn wait_for_committed_version(

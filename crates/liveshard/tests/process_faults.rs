@@ -23,6 +23,7 @@ async fn check_faults(
     faults: Vec<Fault>,
     disk_speed: Option<DiskSpeed>,
     split_count: u32,
+    restores_to_time: bool,
 ) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let options = FaultOptions {
@@ -30,6 +31,7 @@ async fn check_faults(
         directory: directory.path().into(),
         faults,
         disk_speed,
+        restores_to_time,
         workload: WorkloadOptions {
             shard_count: 4 >> split_count,
             split_count,
@@ -47,7 +49,7 @@ async fn check_faults(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn guarantees_hold_under_process_and_network_faults() -> Result<()> {
-    check_faults(PROCESS_FAULTS.to_vec(), None, 0).await
+    check_faults(PROCESS_FAULTS.to_vec(), None, 0, false).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -62,8 +64,15 @@ async fn guarantees_hold_during_splits() -> Result<()> {
         ],
         None,
         2,
+        false,
     )
     .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_to_a_time_have_exactly_the_earlier_writes() -> Result<()> {
+    let faults = [0, 1, 3, 7].map(|index| PROCESS_FAULTS[index]);
+    check_faults(faults.to_vec(), None, 1, true).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -79,6 +88,7 @@ async fn guarantees_hold_under_power_loss_on_throttled_disks() -> Result<()> {
         faults.flat_map(<[_; 2]>::from).collect(),
         Some(disk_speed),
         0,
+        false,
     )
     .await
 }

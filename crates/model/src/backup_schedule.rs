@@ -5,12 +5,13 @@ use std::{fmt, time::Duration};
 use chrono::{DateTime, SecondsFormat, Utc};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{ClusterId, Error, RestoreId, Result};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_DURATION: Duration = Duration::from_hours(24 * 3660);
 /// Each retained backup adds a hash to every manifest of its collection.
 const MAX_RETAINED_BACKUP_COUNT: u32 = 4096;
+const MIN_REPORTED_LAG_SECONDS: u64 = 30;
 
 /// It is stored by name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +55,91 @@ impl fmt::Display for RestoreWindow {
         let [start, end] = [self.start_time, self.end_time].map(format_unix_time);
         write!(formatter, "{start} to {end}")
     }
+}
+
+/// The JSON form of a `RestoreWindow`, with RFC 3339 times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowOverview {
+    pub start_time: String,
+    pub end_time: String,
+}
+
+impl From<RestoreWindow> for WindowOverview {
+    fn from(window: RestoreWindow) -> Self {
+        Self {
+            start_time: format_unix_time(window.start_time),
+            end_time: format_unix_time(window.end_time),
+        }
+    }
+}
+
+/// Part of the `ClusterOverview`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleOverview {
+    pub collection_name: String,
+    pub interval_seconds: u64,
+    pub retention_seconds: u64,
+    /// Absent while the store has no backup of the schedule.
+    pub backup_age_seconds: Option<u64>,
+    /// How far the last window ends before the present. Absent with `needs_backup`, or if a shard has
+    /// reported no archive.
+    pub archive_lag_seconds: Option<u64>,
+    /// The present is in a gap, which the next backup ends.
+    pub needs_backup: bool,
+    /// Oldest first. No restore reaches a time between two windows.
+    pub windows: Vec<WindowOverview>,
+}
+
+impl ScheduleOverview {
+    /// A backup has had one whole interval to complete.
+    pub fn is_overdue(&self) -> bool {
+        self.backup_age_seconds > Some(2 * self.interval_seconds)
+    }
+
+    pub fn find_problem(&self) -> Option<String> {
+        let problem = match (self.archive_lag_seconds, self.backup_age_seconds) {
+            _ if self.needs_backup => {
+                "cannot be restored to the present until its next backup is complete".into()
+            }
+            (None, _) => "has a shard that reports no log archive".into(),
+            (Some(lag_seconds @ MIN_REPORTED_LAG_SECONDS..), _) => format!(
+                "has not been archived for {lag_seconds} s. Its replicas retain their logs meanwhile"
+            ),
+            (_, Some(age_seconds)) if self.is_overdue() => format!(
+                "has had no backup for {age_seconds} s, expected one every {} s",
+                self.interval_seconds
+            ),
+            _ => return None,
+        };
+        Some(format!("collection `{}` {problem}", self.collection_name))
+    }
+}
+
+/// Selects the scheduled backups of one collection name in one cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchiveSource {
+    /// The collection need not exist. An alias of this cluster also serves.
+    pub collection_name: String,
+    /// Defaults to this cluster, or else to the only one that has archived the name.
+    pub cluster_id: Option<ClusterId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TimeRestore {
+    pub source: ArchiveSource,
+    pub target_name: String,
+    /// `None` selects the end of the last window.
+    pub time: Option<Duration>,
+    pub is_dry_run: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TimeRestoreInfo {
+    /// `None` for a dry run.
+    pub id: Option<RestoreId>,
+    pub time: Duration,
+    /// The backup at which the replay begins.
+    pub backup_name: String,
 }
 
 /// Returns the RFC 3339 form of `time` in UTC, with microseconds.

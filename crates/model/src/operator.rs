@@ -110,6 +110,8 @@ pub struct ClusterOverview {
     pub critical_racks: Vec<String>,
     #[serde(default)]
     pub splits: Vec<crate::SplitOverview>,
+    #[serde(default)]
+    pub backup_schedules: Vec<crate::ScheduleOverview>,
 }
 
 impl ClusterOverview {

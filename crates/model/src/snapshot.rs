@@ -7,7 +7,10 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, MapVersion, Result, ShardId, TransferProgress};
+use crate::{
+    ArchiveSource, BackupPolicy, ClusterId, Error, MapVersion, RestoreWindow, Result, ShardId,
+    TimeRestore, TimeRestoreInfo, TransferProgress,
+};
 
 pub type ByteStream = BoxStream<'static, Result<Bytes>>;
 
@@ -56,11 +59,14 @@ pub struct SnapshotInfo {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackupInfo {
     pub name: String,
+    pub cluster_id: ClusterId,
     pub collection_name: String,
     /// Since the Unix epoch.
     pub creation_time: Duration,
     /// False while the backup runs, and after its coordinator has crashed.
     pub is_complete: bool,
+    /// A schedule has taken the backup, and expires it.
+    pub is_scheduled: bool,
     pub shard_count: u32,
     pub point_count: u64,
     /// The size of all files that the backup needs.
@@ -160,4 +166,21 @@ pub trait SnapshotService {
     /// Reads the whole backup, and returns one message per missing or corrupt file.
     async fn verify_backup(&self, name: &str) -> Result<Vec<String>>;
     async fn delete_backup(&self, name: &str) -> Result<()>;
+
+    /// Returns once the collection can be restored to the present. `None` removes its schedule, and
+    /// keeps the backups.
+    async fn set_backup_schedule(
+        &self,
+        collection_name: &str,
+        policy: Option<BackupPolicy>,
+    ) -> Result<()>;
+    /// Reads only the store. The windows are sorted by time.
+    async fn list_restore_windows(&self, source: ArchiveSource) -> Result<Vec<RestoreWindow>>;
+    /// Gives a missing or never-written collection every write that was acknowledged before the time,
+    /// and none that was sent after it.
+    async fn restore_to_time(
+        &self,
+        request: TimeRestore,
+        options: RestoreOptions,
+    ) -> Result<TimeRestoreInfo>;
 }

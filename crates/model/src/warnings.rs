@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use serde::Serialize;
 
-use crate::{ClusterOverview, DiskWait, MajorityLoss, NodeId, Remedy, ReplicaCondition};
+use crate::{
+    ClusterOverview, DiskWait, MajorityLoss, NodeId, Remedy, ReplicaCondition, ScheduleOverview,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Warning {
@@ -117,6 +119,9 @@ impl ClusterOverview {
                 "makes {shard_count} shards unavailable, until their replicas are separated"
             );
             add_warning("Racks", format!("a failure of rack `{rack}` {effect}"));
+        }
+        for problem in (self.backup_schedules.iter()).filter_map(ScheduleOverview::find_problem) {
+            add_warning("Archive", problem);
         }
         warnings.extend(self.majority_loss.iter().map(|loss| {
             Warning::from_loss("Writes", "refused, because there is no node majority", loss)

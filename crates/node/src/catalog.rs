@@ -1,6 +1,6 @@
 //! Changes of collections and aliases.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use liveshard_cluster::Cluster;
 use liveshard_model::{
@@ -12,6 +12,9 @@ use liveshard_shard_map::{Collection, Command, MigrationCommand};
 use liveshard_snapshot::find_restore_of_index;
 use liveshard_transport::Transport;
 use liveshard_write::{Proposer, fence_collection, rebind_names};
+use tokio::time::timeout;
+
+const CONFIG_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Commits a change to the map, and makes it effective on all nodes.
 pub(crate) struct Catalog {
@@ -38,7 +41,13 @@ pub(crate) async fn update_collection(
         update,
     };
     let version = catalog.cluster.submit_command(command).await?;
-    wait_for_stored_update(&catalog.transport, &catalog.cluster, version).await
+    wait_for_stored_update(&catalog.transport, &catalog.cluster, version).await?;
+    if collection.backup_schedule.is_some() {
+        // It refuses no map, and puts the parameters into the log archive. One shard suffices.
+        let fence = fence_collection(&catalog.proposer, collection, MapVersion(0));
+        let _ = timeout(CONFIG_RECORD_TIMEOUT, fence).await;
+    }
+    Ok(())
 }
 
 pub(crate) async fn set_payload_index(

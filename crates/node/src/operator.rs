@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use liveshard_model::{ClusterOperation, ClusterOverview, OperatorService, Result, TransferPlan};
+use liveshard_snapshot::describe_schedules;
 
 use crate::{node::Node, status::collect_transfer_progress};
 
@@ -34,6 +35,7 @@ impl OperatorService for Node {
                 .splits
                 .push(components.reconciler.describe_split(&map, split).await);
         }
+        overview.backup_schedules = describe_schedules(&components.snapshots).await;
         Ok(overview)
     }
 

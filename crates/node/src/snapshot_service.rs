@@ -132,4 +132,38 @@ impl SnapshotService for Node {
         })
         .await
     }
+
+    async fn set_backup_schedule(
+        &self,
+        collection_name: &str,
+        policy: Option<BackupPolicy>,
+    ) -> Result<()> {
+        let name = collection_name.to_owned();
+        self.run_bulk_request(|components| async move {
+            let snapshots = components.snapshots.clone();
+            match policy {
+                Some(policy) => snapshot::set_schedule(snapshots, name, policy).await,
+                None => snapshot::remove_schedule(snapshots, name).await,
+            }
+        })
+        .await
+    }
+
+    async fn list_restore_windows(&self, source: ArchiveSource) -> Result<Vec<RestoreWindow>> {
+        self.run_bulk_request(|components| {
+            snapshot::list_restore_windows(components.snapshots.clone(), source)
+        })
+        .await
+    }
+
+    async fn restore_to_time(
+        &self,
+        request: TimeRestore,
+        options: RestoreOptions,
+    ) -> Result<TimeRestoreInfo> {
+        self.run_bulk_request(|components| {
+            snapshot::restore_to_time(components.restores.clone(), request, options)
+        })
+        .await
+    }
 }

@@ -75,7 +75,12 @@ impl Group {
         self.0.applied_index.load(Ordering::Acquire)
     }
 
-    /// Reads the applied entries `indexes` until they exceed `max_bytes`. Returns their commands and
+    /// Returns 0 for a purged entry.
+    pub fn get_entry_bytes(&self, index: u64) -> usize {
+        (self.0.context.wal).get_entry_bytes(self.0.member.replica_id, index)
+    }
+
+    /// Reads the applied entries `indexes` up to about `max_bytes`, or one larger entry. Returns their commands and
     /// the index of the last entry. Fails with `WalError::MissingEntry` if the first one is purged.
     pub async fn read_applied_commands(
         &self,
@@ -89,7 +94,9 @@ impl Group {
         );
         let (wal, replica_id) = (&self.0.context.wal, self.0.member.replica_id);
         let (mut commands, mut byte_count) = (Vec::new(), 0);
-        while next_index <= last_index && byte_count < max_bytes {
+        while next_index <= last_index
+            && (byte_count == 0 || byte_count + self.get_entry_bytes(next_index) <= max_bytes)
+        {
             for entry in read_entries(wal, replica_id, next_index..last_index + 1).await? {
                 next_index += 1;
                 byte_count += entry.payload.0.len();

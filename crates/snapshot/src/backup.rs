@@ -15,6 +15,7 @@ use crate::{
     coordinator::SnapshotCoordinator,
     failover::Failover,
     lease::SnapshotLease,
+    log_archive::{create_base, sync_collection},
 };
 
 /// Per uploading node.
@@ -39,9 +40,28 @@ enum Parent<'a> {
     FailedAttempt(&'a BackupPlan),
 }
 
-impl Parent<'_> {
-    fn select_initial(is_full: bool) -> Self {
-        if is_full { Self::None } else { Self::Latest }
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum BackupKind {
+    Full,
+    Incremental,
+    /// An incremental backup that the collection's log archive continues.
+    Scheduled,
+}
+
+impl BackupKind {
+    fn from_flag(is_full: bool) -> Self {
+        if is_full {
+            Self::Full
+        } else {
+            Self::Incremental
+        }
+    }
+
+    fn select_parent(self) -> Parent<'static> {
+        match self {
+            Self::Full => Parent::None,
+            Self::Incremental | Self::Scheduled => Parent::Latest,
+        }
     }
 }
 
@@ -49,6 +69,7 @@ async fn prepare_backup(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &Failover,
     collection: &Collection,
+    kind: BackupKind,
     parent: Parent<'_>,
 ) -> Result<PreparedBackup> {
     let store = snapshots.repository.require_store()?;
@@ -63,20 +84,33 @@ async fn prepare_backup(
         .as_ref()
         .map(|parent| parent.holder_ids.clone())
         .unwrap_or_default();
+    let start_cursors = match kind {
+        BackupKind::Scheduled => {
+            Some(sync_collection(snapshots, collection, Duration::ZERO).await?)
+        }
+        _ => None,
+    };
     let Capture {
         lease,
         holder_ids,
         reader,
         manifests,
+        config_record,
         ..
     } = capture_shards(snapshots, failover, collection, None, &preferred_ids).await?;
     let files = reader.list_all_files(&manifests);
+    let base = match start_cursors {
+        Some(cursors) => Some(create_base(snapshots, collection, &reader.index, cursors).await?),
+        None => None,
+    };
     let plan = BackupPlan {
         name: lease.name.clone(),
         index: reader.index,
         point_count: manifests.values().map(Manifest::get_point_count).sum(),
         holder_ids,
         files: BTreeMap::new(),
+        config_record: config_record.filter(|_| base.is_some()),
+        base,
     };
     Ok(PreparedBackup {
         lease,
@@ -95,8 +129,15 @@ pub async fn preview_backup(
     let collection = resolve_current_collection(&snapshots.cluster, &collection_name)
         .await?
         .collection;
-    let (failover, parent) = (Failover::new(&snapshots), Parent::select_initial(is_full));
-    let mut backup = prepare_backup(&snapshots, &failover, &collection, parent).await?;
+    let (failover, kind) = (Failover::new(&snapshots), BackupKind::from_flag(is_full));
+    let mut backup = prepare_backup(
+        &snapshots,
+        &failover,
+        &collection,
+        kind,
+        kind.select_parent(),
+    )
+    .await?;
     let descriptors = backup.files.into_iter().map(|(_, file)| file).collect();
     store
         .assign_files(&mut backup.plan, descriptors, backup.parent.as_ref())
@@ -114,9 +155,19 @@ pub async fn create_backup(
     let collection = resolve_current_collection(&snapshots.cluster, &collection_name)
         .await?
         .collection;
+    let kind = BackupKind::from_flag(is_full);
+    run_backup(snapshots, collection, kind, is_asynchronous).await
+}
+
+pub(crate) async fn run_backup(
+    snapshots: Arc<SnapshotCoordinator>,
+    collection: Arc<Collection>,
+    kind: BackupKind,
+    is_asynchronous: bool,
+) -> Result<BackupInfo> {
     let (runtime, mut failover) = (snapshots.runtime.clone(), Failover::new(&snapshots));
-    let parent = Parent::select_initial(is_full);
-    let mut backup = begin_backup(&snapshots, &mut failover, &collection, parent).await?;
+    let parent = kind.select_parent();
+    let mut backup = begin_backup(&snapshots, &mut failover, &collection, kind, parent).await?;
     let initial_info = backup.plan.to_info(false);
     let completion = async move {
         loop {
@@ -131,7 +182,7 @@ pub async fn create_backup(
             if matches!(error, Error::NotFound(_)) || !failover.prepare_retry(&snapshots, &error) {
                 return Err(delete_failed_backup(&snapshots, &plan.name, error).await);
             }
-            let result = begin_retry(&snapshots, &mut failover, &collection, &plan).await;
+            let result = begin_retry(&snapshots, &mut failover, &collection, kind, &plan).await;
             // This keeps the objects that the new plan shares.
             delete_failed_backup(&snapshots, &plan.name, error).await;
             backup = result.inspect_err(
@@ -151,10 +202,11 @@ async fn begin_backup(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &mut Failover,
     collection: &Collection,
+    kind: BackupKind,
     parent: Parent<'_>,
 ) -> Result<PreparedBackup> {
     let mut backup = loop {
-        match prepare_backup(snapshots, failover, collection, parent).await {
+        match prepare_backup(snapshots, failover, collection, kind, parent).await {
             Err(error) if failover.prepare_retry(snapshots, &error) => {}
             result => break result?,
         }
@@ -176,10 +228,11 @@ async fn begin_retry(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &mut Failover,
     collection: &Collection,
+    kind: BackupKind,
     failed_plan: &BackupPlan,
 ) -> Result<PreparedBackup> {
     let parent = Parent::FailedAttempt(failed_plan);
-    let backup = begin_backup(snapshots, failover, collection, parent).await?;
+    let backup = begin_backup(snapshots, failover, collection, kind, parent).await?;
     let store = snapshots.repository.require_store()?;
     match store.require_no_tombstone(&failed_plan.name).await {
         Ok(()) => Ok(backup),

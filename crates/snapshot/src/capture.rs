@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_backup::{SnapshotIndex, SnapshotReader};
-use liveshard_model::{Error, GlobalShardId, NodeId, Result, ShardId, SnapshotId, SpaceLevel};
+use liveshard_model::{
+    ConfigRecord, Error, GlobalShardId, NodeId, Result, ShardId, SnapshotId, SpaceLevel,
+};
 use liveshard_replica::{ShardReplica, is_schema_outdated};
 use liveshard_routing::ShardBackoff;
 use liveshard_shard_map::{Collection, FileLocation, ShardMap, SnapshotContents};
@@ -45,6 +47,8 @@ pub(crate) struct Capture {
     pub contents: SnapshotContents,
     pub reader: SnapshotReader,
     pub manifests: BTreeMap<ShardId, Manifest>,
+    /// The collection after the capture, unless it has been deleted.
+    pub config_record: Option<ConfigRecord>,
 }
 
 /// Fails if `shard_id`, or else any shard, is being restored in `map`, or was restored after
@@ -88,6 +92,7 @@ pub(crate) async fn capture_shards(
         config: collection.config.clone(),
         codebooks: collection.codebooks.clone(),
         manifests: BTreeMap::new(),
+        replay: None,
     };
     let lease = SnapshotLease::begin_snapshot(snapshots).await?;
     check_restores(&snapshots.cluster.load_map(), collection, shard_id)?;
@@ -132,6 +137,8 @@ pub(crate) async fn capture_shards(
             collection.name
         )));
     }
+    let config_record = (map.collections.get(&collection.id))
+        .map(|current| current.to_config_record(map.version, snapshots.runtime.get_unix_time()));
     drop(map);
 
     let location = FileLocation::Snapshot {
@@ -155,6 +162,7 @@ pub(crate) async fn capture_shards(
         contents,
         reader,
         manifests,
+        config_record,
     })
 }
 

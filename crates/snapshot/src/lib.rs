@@ -8,6 +8,7 @@ mod failover;
 mod history;
 mod lease;
 mod location;
+mod log_archive;
 mod maintenance;
 mod majority_timer;
 mod orphan_export;
@@ -28,6 +29,10 @@ mod validation;
 pub use backup::{create_backup, preview_backup};
 pub use catalog::list_snapshots;
 pub use coordinator::SnapshotCoordinator;
+pub use log_archive::{
+    describe_schedules, flush_archive, list_restore_windows, remove_schedule, restore_to_time,
+    set_schedule,
+};
 pub use orphan_export::{OrphanExport, export_orphan};
 pub use requests::{
     create_snapshot, delete_backup, delete_snapshot, download_snapshot, list_backups, verify_backup,

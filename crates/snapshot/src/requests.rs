@@ -12,6 +12,7 @@ use crate::{
     capture::check_restores,
     catalog::{create_snapshot_with_failover, find_snapshot, resolve_scope},
     coordinator::SnapshotCoordinator,
+    log_archive::release_archive,
 };
 
 pub async fn create_snapshot(
@@ -66,11 +67,13 @@ pub async fn verify_backup(
 }
 
 pub async fn delete_backup(snapshots: Arc<SnapshotCoordinator>, name: String) -> Result<()> {
-    snapshots
-        .repository
-        .require_store()?
-        .delete_backup(&name)
-        .await
+    let store = snapshots.repository.require_store()?;
+    let archive_id = store.find_archive_id(&name).await;
+    store.delete_backup(&name).await?;
+    match archive_id {
+        Some(archive_id) => release_archive(snapshots, archive_id).await,
+        None => Ok(()),
+    }
 }
 
 pub async fn delete_snapshot(

@@ -45,9 +45,28 @@ pub async fn restore_snapshot(
     input: RestoreInput,
     options: RestoreOptions,
 ) -> Result<Option<RestoreId>> {
-    let (destination, contents, checksum, lease) = match resolve_input(&restores.snapshots, input)
-        .await?
-    {
+    let input = resolve_input(&restores.snapshots, input).await?;
+    restore_input(restores, scope, input, options).await
+}
+
+/// Fails if a restore of `contents` would be refused before it begins.
+pub(crate) async fn check_destination(
+    restores: &RestoreCoordinator,
+    scope: &SnapshotScope,
+    contents: &SnapshotContents,
+    options: &RestoreOptions,
+) -> Result<()> {
+    let index = SnapshotIndex::from_bytes(&contents.index)?;
+    (plan_destination(restores, scope, &index, options).await).map(drop)
+}
+
+pub(crate) async fn restore_input(
+    restores: Arc<RestoreCoordinator>,
+    scope: SnapshotScope,
+    input: ResolvedInput,
+    options: RestoreOptions,
+) -> Result<Option<RestoreId>> {
+    let (destination, contents, checksum, lease) = match input {
         ResolvedInput::Stored { contents, checksum } => {
             let index = SnapshotIndex::from_bytes(&contents.index)?;
             let (destination, _) = plan_destination(&restores, &scope, &index, &options).await?;
@@ -56,6 +75,11 @@ pub async fn restore_snapshot(
         ResolvedInput::Archive(input) => {
             let mut archive = ArchiveReader::new(input);
             let index = archive.read_index().await?;
+            if index.replay.is_some() {
+                return Err(Error::InvalidInput(
+                    "The snapshot refers to a log archive, which no valid snapshot does".into(),
+                ));
+            }
             let (destination, placement) =
                 plan_destination(&restores, &scope, &index, &options).await?;
             let (lease, holder_ids) = (

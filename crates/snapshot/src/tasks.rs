@@ -6,7 +6,7 @@ use liveshard_routing::register_handler;
 
 use crate::{
     capture::link_checkpoint, coordinator::SnapshotCoordinator, failover::verify_replica_file,
-    history::prove_history, maintenance::start_maintenance,
+    history::prove_history, log_archive::start_archive_tasks, maintenance::start_maintenance,
     restore_coordinator::RestoreCoordinator, restore_progress::report_replicas,
     restore_space::report_space_errors, server::SnapshotServer, validation::validate_shard,
 };
@@ -23,4 +23,5 @@ pub fn start_snapshot_tasks(
     register_handler(&snapshots.transport, restores, report_space_errors);
     register_handler(&snapshots.transport, server, validate_shard);
     start_maintenance(server, snapshots, restores);
+    start_archive_tasks(server, snapshots);
 }

@@ -10,6 +10,7 @@ use liveshard_storage::{Manifest, SpaceClaim, StoredCodebook};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    archive_wait::wait_for_archive,
     codebooks::copy_codebooks,
     context::Context,
     peer::{PeerCheckpoint, Target, is_source_throttled},
@@ -247,6 +248,7 @@ impl Installer {
         }
         budget.record_backlog(growth_bytes);
         tracing::info!(transfer_id, duration = ?start_time.elapsed(), "staged the checkpoint");
+        wait_for_archive(context, &node_ids, self.target.global_shard_id, log_index).await;
         Ok(Some(manifest))
     }
 

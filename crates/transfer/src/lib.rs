@@ -6,6 +6,7 @@
 //! status and the files on disk, so a restart and a skipped map version need no special case.
 //! See `journal/decisions/staged-install.md`.
 
+mod archive_wait;
 mod chunk_source;
 mod codebooks;
 mod conditions;
@@ -15,6 +16,7 @@ mod drop_verification;
 mod garbage;
 mod install_activity;
 mod installer;
+mod log_replay;
 mod origin_recorder;
 mod peer;
 mod reconciler;
@@ -35,6 +37,7 @@ mod unlogged_transfers;
 mod write_limits;
 
 pub use chunk_source::{ChunkSource, stream_chunks};
+pub use log_replay::ArchivedLog;
 pub use reconciler::Reconciler;
 pub use snapshot_sources::{ShardSnapshot, SnapshotSources};
 pub use write_limits::WriteLimits;

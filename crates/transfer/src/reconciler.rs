@@ -82,6 +82,7 @@ impl Reconciler {
         drop_verification::register_handler(&context);
         shard_recovery::register_handler(&context);
         split::register_handler(&context);
+        crate::archive_wait::register_handler(&context);
         let reporter = context.clone();
         (context.cluster).set_report_source(move || describe_replicas(&reporter));
         runtime

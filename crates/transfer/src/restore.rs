@@ -9,12 +9,16 @@ use liveshard_model::{
     ClusterVersion, Error, ReplicaId, Result, ShardId, format::has_positional_encoding,
 };
 use liveshard_replica::ShardReplica;
-use liveshard_runtime::{Backoff, MemoryCharge, SpacePurpose};
+use liveshard_runtime::{Backoff, Executor, MemoryCharge, SpacePurpose};
 use liveshard_shard_map::{FileLocation, Restore, Shard, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook, prepare_import};
 use tokio::time::Instant;
+use tracing::Instrument;
 
-use crate::{ShardSnapshot, codebooks::copy_codebooks, context::Context, staging::Staging};
+use crate::{
+    ShardSnapshot, codebooks::copy_codebooks, context::Context, log_replay::replay_archived_log,
+    staging::Staging,
+};
 
 /// A restore is aborted by a permanent error after this time without progress.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,12 +35,19 @@ pub(crate) struct RestoreInstaller {
     pub staging: Arc<Staging>,
 }
 
+/// What an install holds until the decision, after which the replica is loaded.
+#[derive(Default)]
+struct Resources {
+    point_memory: Option<MemoryCharge>,
+    /// A replay can remove all vectors under a codebook that the collection is about to get.
+    codebooks: Vec<Arc<StoredCodebook>>,
+}
+
 impl RestoreInstaller {
     /// Returns once the map has decided the restore, and nothing writes to the directories.
     pub async fn run_until_decided(self) {
-        // The replica is loaded only after the decision.
-        let mut point_memory = None;
-        match self.install_with_retries(&mut point_memory).await {
+        let mut resources = Resources::default();
+        match self.install_with_retries(&mut resources).await {
             // The checkpoint retains its codebooks.
             Ok(_checkpoint) => {
                 self.context
@@ -63,18 +74,12 @@ impl RestoreInstaller {
         }
     }
 
-    async fn install_with_retries(
-        &self,
-        point_memory: &mut Option<MemoryCharge>,
-    ) -> Result<Arc<Checkpoint>> {
+    async fn install_with_retries(&self, resources: &mut Resources) -> Result<Arc<Checkpoint>> {
         let (mut max_staged_bytes, mut first_failure_time) = (0, None);
         let mut backoff = Backoff::for_background();
         let mut is_source_unavailable = false;
         loop {
-            let error = match self
-                .install_files(is_source_unavailable, point_memory)
-                .await
-            {
+            let error = match self.install_files(is_source_unavailable, resources).await {
                 Ok(checkpoint) => return Ok(checkpoint),
                 Err(error) => error,
             };
@@ -116,17 +121,19 @@ impl RestoreInstaller {
     async fn install_files(
         &self,
         is_source_unavailable: bool,
-        point_memory: &mut Option<MemoryCharge>,
+        resources: &mut Resources,
     ) -> Result<Arc<Checkpoint>> {
         match self.verify_install().await {
             Err(Error::NotFound(_)) => {}
             result => return result,
         }
-        // Only these two steps are cancelled, so no rename can overlap the start of the supervisor.
-        let (manifest, _codebooks) = self
-            .run_while_undecided(self.stage_files(is_source_unavailable, point_memory))
+        // Only these three steps are cancelled, so no rename can overlap the start of the supervisor.
+        let manifest = self
+            .run_while_undecided(self.stage_files(is_source_unavailable, resources))
             .await?;
         let manifest = (self.run_while_undecided(self.validate_content(manifest))).await?;
+        let (manifest, _replayed_checkpoint) =
+            (self.run_while_undecided(self.replay_log(manifest, resources))).await?;
         let manifest = self.bind_schema(manifest)?;
         let continues_versions = (self.context.cluster.load_map()).continues_point_versions(self.restore.id)
             // Tests need the groups that a restore below cluster version 3 has founded.
@@ -175,8 +182,8 @@ impl RestoreInstaller {
     async fn stage_files(
         &self,
         is_source_unavailable: bool,
-        point_memory: &mut Option<MemoryCharge>,
-    ) -> Result<(Manifest, Vec<Arc<StoredCodebook>>)> {
+        resources: &mut Resources,
+    ) -> Result<Manifest> {
         let open_shard =
             || (self.context.snapshot_sources).open_shard(&self.restore.contents, self.shard_id);
         // A source that hangs must not keep the permits from the restores of other sources.
@@ -189,13 +196,42 @@ impl RestoreInstaller {
         };
         let _memory = (permits.restore_memory.reserve_bytes(DOWNLOAD_MEMORY_BYTES)).await;
         let ShardSnapshot { manifest, source } = open_shard().await?;
-        *point_memory = None;
-        *point_memory = Some(manifest.reserve_point_memory(&self.context.storage)?);
-        let codebooks = copy_codebooks(&self.context, permits, &source, &manifest).await?;
+        resources.point_memory = None;
+        resources.point_memory = Some(manifest.reserve_point_memory(&self.context.storage)?);
+        resources.codebooks = copy_codebooks(&self.context, permits, &source, &manifest).await?;
         self.staging
             .stage_files(&source, manifest.get_files(), SpacePurpose::Import)
             .await?;
-        Ok((manifest, codebooks))
+        Ok(manifest)
+    }
+
+    /// Changes nothing unless the restore is to a time. The checkpoint retains the result's codebooks.
+    async fn replay_log(
+        &self,
+        manifest: Manifest,
+        resources: &mut Resources,
+    ) -> Result<(Manifest, Option<Arc<Checkpoint>>)> {
+        let (context, contents) = (&self.context, &self.restore.contents);
+        let Some(log) = (context.snapshot_sources.open_log(contents, self.shard_id)).await? else {
+            return Ok((manifest, None));
+        };
+        let memory = &context.backup_store_permits.restore_memory;
+        let _memory = memory
+            .reserve_bytes(log.memory_bytes.max(DOWNLOAD_MEMORY_BYTES))
+            .await;
+        // The open store is charged instead.
+        resources.point_memory = None;
+        let directory = self.staging.get_directory().to_owned();
+        let replay = replay_archived_log(context.storage.clone(), directory, manifest, log);
+        let checkpoint = (context
+            .runtime
+            .spawn_task_on(Executor::Bulk, replay.in_current_span()))
+        .await?;
+        let manifest = self
+            .validate_content(checkpoint.get_manifest().clone())
+            .await?;
+        resources.point_memory = Some(manifest.reserve_point_memory(&context.storage)?);
+        Ok((manifest, Some(checkpoint)))
     }
 
     /// Opens a committed install once, so that unusable files abort the restore before the old

@@ -16,7 +16,7 @@ use liveshard_storage::{FileDescriptor, Manifest};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::ChunkSource;
+use crate::{ArchivedLog, ChunkSource};
 
 /// A seed that takes longer to open, or to return one chunk, is abandoned.
 const SEED_TIMEOUT: Duration = Duration::from_secs(15);
@@ -34,6 +34,13 @@ pub trait SnapshotSources: Send + Sync {
         contents: &SnapshotContents,
         shard_id: ShardId,
     ) -> Result<ShardSnapshot>;
+
+    /// Returns the commands that follow the shard of `contents`, for a restore to a time.
+    async fn open_log(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+    ) -> Result<Option<ArchivedLog>>;
 
     /// Returns the hashes of the codebooks that were current when `contents` was taken, and the
     /// number of its shards.

@@ -182,6 +182,11 @@ impl TestCluster {
         )
     }
 
+    /// Reads a clock without an offset.
+    pub fn get_unix_time(&self) -> Duration {
+        self.client_runtime.get_unix_time()
+    }
+
     /// Increases strictly, so that a history orders the events of one virtual instant.
     fn generate_timestamp_us(&self) -> u64 {
         let mut timestamp_us = self.last_timestamp_us.lock();

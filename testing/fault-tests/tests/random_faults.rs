@@ -69,3 +69,10 @@ fn guarantees_hold_during_write_floods() {
 fn training_load_completes_after_a_flood_has_filled_the_memory() {
     run_random_faults(3974);
 }
+
+#[test]
+fn restores_to_a_time_have_exactly_the_earlier_writes() {
+    for seed in 1_000_000..1_000_007 {
+        run_random_faults(seed);
+    }
+}

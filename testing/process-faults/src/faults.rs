@@ -74,6 +74,8 @@ pub struct FaultOptions {
     pub faults: Vec<Fault>,
     /// Gives each node a throttled disk, which requires root.
     pub disk_speed: Option<DiskSpeed>,
+    /// Gives the collection a backup schedule, and checks restores to a time.
+    pub restores_to_time: bool,
     pub workload: WorkloadOptions,
 }
 
@@ -86,6 +88,10 @@ pub async fn run_faults(options: FaultOptions) -> Result<Report> {
             extra_arguments: vec![
                 format!("--rebuild-delay={REBUILD_DELAY:?}"),
                 format!("--cluster-secret={:032x}", rand::random::<u128>()),
+                format!(
+                    "--backup-store={}",
+                    options.directory.join("backups").display()
+                ),
             ],
         },
         proxy_addresses: proxies.addresses.clone(),
@@ -111,6 +117,10 @@ pub async fn run_faults(options: FaultOptions) -> Result<Report> {
     let urls = cluster.get_nodes().iter().map(FaultNode::get_http_url);
     let workload = Workload::create_collection(urls.collect(), options.workload.clone());
     let workload = Arc::new(workload.await?);
+    let restores_to_time = options.restores_to_time;
+    if restores_to_time {
+        workload.schedule_backups().await?;
+    }
     let mut injector = Injector {
         cluster,
         proxies,
@@ -124,7 +134,11 @@ pub async fn run_faults(options: FaultOptions) -> Result<Report> {
         let _ = sender.send(executor.block_on(injector.inject_faults()));
         injector
     });
-    let report = workload.run_during(async { receiver.await? }).await;
+    let faults = async { receiver.await? };
+    let report = match restores_to_time {
+        true => workload.run_during(workload.restore_during(faults)).await,
+        false => workload.run_during(faults).await,
+    };
     injection.await?.cluster.check_processes()?;
     Ok(report)
 }

@@ -16,6 +16,7 @@ mod recorder;
 mod report;
 mod retry;
 mod socket_owner;
+mod time_restores;
 mod topology;
 mod upgrade;
 mod workload;

@@ -169,7 +169,7 @@ impl Workload {
         response
     }
 
-    async fn delete_resource(&self, path: &str) -> Result<()> {
+    pub(crate) async fn delete_resource(&self, path: &str) -> Result<()> {
         retry_until_success(|| async {
             match self
                 .choose_node()

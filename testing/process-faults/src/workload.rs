@@ -156,6 +156,10 @@ impl Workload {
         &self.nodes[random_range(0..self.nodes.len())]
     }
 
+    pub(crate) fn get_next_write_id(&self) -> WriteId {
+        self.next_write_id.load(SeqCst)
+    }
+
     pub(crate) fn get_used_keys(&self) -> Range<Key> {
         0..self.next_key.load(SeqCst)
     }

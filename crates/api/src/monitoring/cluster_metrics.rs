@@ -166,5 +166,29 @@ pub(crate) fn encode_cluster_metrics(
         "Bytes that queued and running transfers have yet to copy",
         remaining_bytes,
     );
+
+    let schedules = || overview.backup_schedules.iter();
+    let ages = schedules().filter_map(|schedule| schedule.backup_age_seconds);
+    set_gauge(
+        "backup_age_seconds",
+        "The longest time since the last backup of a schedule",
+        ages.max().unwrap_or(0),
+    );
+    set_gauge(
+        "overdue_backups",
+        "Schedules whose last backup is older than two intervals",
+        schedules().filter(|schedule| schedule.is_overdue()).count() as u64,
+    );
+    let lags = schedules().filter_map(|schedule| schedule.archive_lag_seconds);
+    set_gauge(
+        "archive_lag_seconds",
+        "The longest time for which the log archive of a schedule lacks writes",
+        lags.clone().max().unwrap_or(0),
+    );
+    set_gauge(
+        "archive_gaps",
+        "Schedules that need a new backup, or have a shard that reports no log archive",
+        (schedules().count() - lags.count()) as u64,
+    );
     encode_registry(&registry)
 }

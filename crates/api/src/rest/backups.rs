@@ -12,9 +12,12 @@ use super::{
 fn encode_backup(info: BackupInfo) -> Value {
     json!({
         "name": info.name,
+        // A JSON number would exceed the precision of many clients.
+        "cluster_id": info.cluster_id.to_string(),
         "collection_name": info.collection_name,
         "creation_time": format_time(info.creation_time),
         "status": if info.is_complete { "complete" } else { "incomplete" },
+        "is_scheduled": info.is_scheduled,
         "shard_number": info.shard_count,
         "points_count": info.point_count,
         "size_bytes": info.size_bytes,

@@ -1,6 +1,7 @@
 //! The REST server.
 
 mod assets;
+mod backup_schedules;
 mod backups;
 mod call;
 mod cluster;

@@ -12,7 +12,8 @@ use liveshard_model::Service;
 use serde_json::{Value, json};
 
 use super::{
-    assets, backups, cluster, collections, matrix, migrations, monitoring, operator,
+    assets, backup_schedules, backups, cluster, collections, matrix, migrations, monitoring,
+    operator,
     points::{self, Operation::*, apply_operation},
     queries::{
         self, decode_discovery, decode_query, decode_recommendation, decode_search, run_batch,
@@ -70,6 +71,10 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         POST "/cluster/peer/{peer_id}/recover-without" => cluster::recover_without_peer;
 
         POST "/collections/{name}/backups" => backups::create_backup;
+        PUT "/collections/{name}/backups/schedule" => backup_schedules::set_schedule;
+        DELETE "/collections/{name}/backups/schedule" => backup_schedules::remove_schedule;
+        GET "/collections/{name}/backups/windows" => backup_schedules::list_windows;
+        POST "/collections/{name}/backups/restore" => backup_schedules::restore_to_time;
         GET "/backups" => backups::list_backups;
         DELETE "/backups/{backup}" => backups::delete_backup;
         POST "/backups/{backup}/verify" => backups::verify_backup;

@@ -80,7 +80,7 @@ pub(super) fn get_rest_access(method: &Method, route: &str) -> Access {
             | "/snapshots/{snapshot}"
             | "/vectors/{vector_name}",
         ) => WriteStorage,
-        ("GET", "/migration" | "/split") => return Access::GlobalRead,
+        ("GET", "/backups/windows" | "/migration" | "/split") => return Access::GlobalRead,
         _ => return Access::Manage,
     })
 }

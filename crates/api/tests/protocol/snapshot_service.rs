@@ -54,4 +54,7 @@ reject_calls! {
     list_backups() -> Vec<BackupInfo>;
     verify_backup(&str) -> Vec<String>;
     delete_backup(&str) -> ();
+    set_backup_schedule(&str, Option<BackupPolicy>) -> ();
+    list_restore_windows(ArchiveSource) -> Vec<RestoreWindow>;
+    restore_to_time(TimeRestore, RestoreOptions) -> TimeRestoreInfo;
 }

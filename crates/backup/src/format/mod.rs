@@ -3,14 +3,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use liveshard_model::{
-    ClusterId, CollectionConfig, CollectionId, ContentHash, NodeId, ShardId, VectorName,
+    ClusterId, CollectionConfig, CollectionId, ConfigRecord, ContentHash, NodeId, ShardId,
+    VectorName,
     format::{TAGGED_FILE_VERSION, define_format},
 };
 use liveshard_runtime::FileFormat;
 use liveshard_shard_map::CodebookInfo;
 use liveshard_storage::FileDescriptor;
 
-use crate::{BackupPlan, BackupSummary, SnapshotIndex};
+use crate::{ArchiveBase, BackupPlan, BackupSummary, LogReplay, SnapshotIndex};
 
 pub(crate) const INDEX_FORMAT: FileFormat = FileFormat {
     magic: *b"LSSNAPSH",
@@ -37,7 +38,9 @@ define_format!(BackupSummary {
         uploaded_bytes: u64,
         oldest_upload_time: Option<String>,
     }
-    tagged {}
+    tagged {
+        base: Option<ArchiveBase>,
+    }
 });
 
 define_format!(SnapshotIndex {
@@ -50,7 +53,9 @@ define_format!(SnapshotIndex {
         codebooks: BTreeMap<VectorName, CodebookInfo>,
         manifests: BTreeMap<ShardId, FileDescriptor>,
     }
-    tagged {}
+    tagged {
+        replay: Option<LogReplay>,
+    }
 });
 
 define_format!(BackupPlan {
@@ -61,5 +66,8 @@ define_format!(BackupPlan {
         holder_ids: BTreeMap<ShardId, NodeId>,
         files: BTreeMap<ContentHash, (u64, String)>,
     }
-    tagged {}
+    tagged {
+        base: Option<ArchiveBase>,
+        config_record: Option<ConfigRecord>,
+    }
 });

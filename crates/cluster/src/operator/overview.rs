@@ -45,6 +45,7 @@ pub(super) fn build_overview(
         transfers: describe_transfers(planner),
         placement_problems,
         cluster_conflicts: Vec::new(),
+        backup_schedules: Vec::new(),
         disk_waits,
         majority_loss: None,
         quorum_loss: None,

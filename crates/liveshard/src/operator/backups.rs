@@ -10,10 +10,14 @@ use liveshard_cli_support::{
     terminal::{escape_text, format_bytes, format_table},
 };
 use reqwest::{Method, RequestBuilder};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use super::{Session, transfers::POLL_INTERVAL};
+use super::{
+    Session,
+    schedules::{ScheduleArguments, SourceOptions, list_windows, remove_schedule, set_schedule},
+    transfers::POLL_INTERVAL,
+};
 
 /// For a request that reads or writes a whole backup.
 const BACKUP_TIMEOUT: Duration = Duration::from_hours(24);
@@ -38,6 +42,16 @@ enum Action {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Back up a collection now and then repeatedly, and archive its log for `restore --to-time`
+    Schedule(ScheduleArguments),
+    /// End the schedule of a collection, and keep its backups
+    Unschedule { collection: String },
+    /// List the times to which the store can restore a collection
+    Windows {
+        collection: String,
+        #[command(flatten)]
+        source: SourceOptions,
+    },
     /// List the backups in the store
     List,
     /// Read every file of a backup and verify its checksums
@@ -49,9 +63,13 @@ enum Action {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Backup {
     pub name: String,
+    #[serde(default)]
+    cluster_id: String,
     collection_name: String,
     creation_time: String,
     pub status: String,
+    #[serde(default)]
+    is_scheduled: bool,
     pub shard_number: u32,
     points_count: u64,
     size_bytes: u64,
@@ -73,6 +91,9 @@ pub(super) async fn manage_backups(session: &Session, arguments: BackupArguments
             full,
             dry_run,
         } => create_backup(session, &collection, full, dry_run).await,
+        Action::Schedule(arguments) => set_schedule(session, arguments).await,
+        Action::Unschedule { collection } => remove_schedule(session, &collection).await,
+        Action::Windows { collection, source } => list_windows(session, &collection, source).await,
         Action::List => {
             let backups = fetch_backups(session).await?;
             output.print_result(&backups, format_backups(&backups))
@@ -117,12 +138,7 @@ async fn create_backup(
             ("dry_run", is_dry_run.to_string()),
         ],
     )?;
-    let earlier_backups = fetch_backups(session).await?;
-    // With `wait=false`, the cause of a failed upload would appear only in the server's log.
-    let backup: Backup = tokio::select! {
-        result = client.send_request(request.timeout(BACKUP_TIMEOUT)) => result?,
-        never = watch_upload(session, collection, &earlier_backups) => match never {},
-    };
+    let backup: Backup = send_backup_request(session, collection, request).await?;
     let text = match is_dry_run {
         true => format!(
             "Would upload {} of {}, for {} points.",
@@ -133,6 +149,20 @@ async fn create_backup(
         false => format_backups([&backup]),
     };
     output.print_result(&backup, text)
+}
+
+/// Shows the progress of the backup of `collection` that `request` takes.
+pub(super) async fn send_backup_request<T: DeserializeOwned>(
+    session: &Session,
+    collection: &str,
+    request: RequestBuilder,
+) -> Result<T> {
+    let earlier_backups = fetch_backups(session).await?;
+    // With `wait=false`, the cause of a failed upload would appear only in the server's log.
+    tokio::select! {
+        result = session.client.send_request(request.timeout(BACKUP_TIMEOUT)) => result,
+        never = watch_upload(session, collection, &earlier_backups) => match never {},
+    }
 }
 
 /// Shows the progress of the oldest backup that is not in `earlier_backups`. It prefers one of
@@ -165,7 +195,7 @@ pub(super) async fn fetch_backups(session: &Session) -> Result<Vec<Backup>> {
 }
 
 /// The server reports no progress for these requests, so only the elapsed time is shown.
-async fn send_long_request(
+pub(super) async fn send_long_request(
     session: &Session,
     request: RequestBuilder,
     activity: &'static str,
@@ -191,6 +221,12 @@ pub(super) fn format_backups<'a>(backups: impl IntoIterator<Item = &'a Backup>) 
             backup.points_count.to_string(),
             format_bytes(backup.size_bytes),
             format_bytes(backup.get_stored_bytes()),
+            if backup.is_scheduled {
+                "scheduled"
+            } else {
+                "manual"
+            }
+            .to_owned(),
         ]
     });
     format_table(
@@ -202,6 +238,7 @@ pub(super) fn format_backups<'a>(backups: impl IntoIterator<Item = &'a Backup>) 
             "POINTS",
             "SIZE",
             "UPLOADED",
+            "KIND",
         ],
         rows,
     )

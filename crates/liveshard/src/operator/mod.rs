@@ -3,6 +3,7 @@
 mod backups;
 mod nodes;
 mod restore;
+mod schedules;
 mod split;
 mod tables;
 mod transfers;
@@ -42,9 +43,9 @@ pub enum OperatorCommand {
     Split(WithSession<split::SplitArguments>),
     /// Defer the rebuild of nodes, so that their reboot copies no shard
     Maintenance(WithSession<nodes::MaintenanceArguments>),
-    /// Create, list, verify or delete backups
+    /// Create, schedule, list, verify or delete backups
     Backup(WithSession<backups::BackupArguments>),
-    /// Restore a backup into a new or never-written collection
+    /// Restore a backup, or a collection as of a time, into a new or never-written collection
     Restore(WithSession<restore::RestoreArguments>),
 }
 

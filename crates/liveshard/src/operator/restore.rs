@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 
 use super::{
     Session,
-    backups::{fetch_backups, format_backups},
+    backups::{fetch_backups, format_backups, send_long_request},
+    schedules::SourceOptions,
     transfers::{MoveOptions, POLL_INTERVAL},
 };
 
@@ -25,10 +26,15 @@ const LISTING_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
-    /// A name from `liveshard backup list`
-    backup: String,
+    /// A name from `liveshard backup list`, or with --to-time a collection that has had a backup schedule
+    source: String,
     /// The collection to restore into
     collection: String,
+    /// Restore the writes up to this RFC 3339 time, such as 2027-01-10T04:30:00Z, or `latest`
+    #[arg(long, value_name = "TIME")]
+    to_time: Option<String>,
+    #[command(flatten)]
+    source_options: SourceOptions,
     /// Replication factor of a new collection [default: that of the backup]
     #[arg(long, value_name = "COUNT")]
     replication_factor: Option<u32>,
@@ -46,12 +52,21 @@ struct Restore {
 }
 
 pub(super) async fn restore_backup(session: &Session, arguments: RestoreArguments) -> Result<()> {
+    if let Some(time) = &arguments.to_time {
+        return restore_to_time(session, &arguments, time).await;
+    }
     let RestoreArguments {
-        backup,
+        source: backup,
         collection,
         replication_factor,
         options,
+        source_options,
+        ..
     } = arguments;
+    ensure!(
+        source_options.source_cluster_id.is_none(),
+        "--source-cluster-id requires --to-time"
+    );
     let Session { client, output } = session;
     if options.dry_run {
         return preview_restore(session, &backup, &collection, replication_factor).await;
@@ -69,6 +84,41 @@ pub(super) async fn restore_backup(session: &Session, arguments: RestoreArgument
     }
     let restore = watch_restore(session, id).await?;
     output.print_result(&restore, format!("Restored collection {collection:?}."))
+}
+
+async fn restore_to_time(
+    session: &Session,
+    arguments: &RestoreArguments,
+    time: &str,
+) -> Result<()> {
+    let (collection, options) = (&arguments.collection, arguments.options);
+    let request = arguments.source_options.build_request(
+        session,
+        Method::POST,
+        [&arguments.source, "restore"],
+        vec![
+            ("wait", false.to_string()),
+            ("dry_run", options.dry_run.to_string()),
+        ],
+    )?;
+    let body = json!({
+        "collection_name": collection,
+        "time": time,
+        "replication_factor": arguments.replication_factor,
+    });
+    let result = send_long_request(session, request.json(&body), "Reading the archive").await?;
+    let [time, backup] =
+        ["time", "backup"].map(|key| escape_text(result[key].as_str().unwrap_or_default()));
+    let action = match options {
+        MoveOptions { dry_run: true, .. } => "Would restore".to_owned(),
+        MoveOptions { no_wait: true, .. } => format!("Started restore {} of", result["id"]),
+        _ => {
+            watch_restore(session, &result["id"]).await?;
+            "Restored".to_owned()
+        }
+    };
+    let text = format!("{action} collection {collection:?} as of {time}, from backup {backup}.");
+    session.output.print_result(&result, text)
 }
 
 async fn fetch_restores(client: &RestClient) -> Result<Vec<Restore>> {

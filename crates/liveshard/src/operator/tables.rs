@@ -47,6 +47,7 @@ pub struct ClusterStatus {
     critical_racks: Vec<String>,
     /// The number of shards that have each rack as their `critical_rack`.
     rack_dependent_shard_counts: BTreeMap<String, usize>,
+    backup_schedules: Vec<liveshard_model::ScheduleOverview>,
     warnings: Vec<Warning>,
 }
 
@@ -87,6 +88,7 @@ impl ClusterStatus {
             majority_loss: overview.majority_loss,
             quorum_loss: overview.quorum_loss,
             critical_racks: overview.critical_racks,
+            backup_schedules: overview.backup_schedules,
         }
     }
 }
@@ -135,6 +137,9 @@ impl fmt::Display for ClusterStatus {
                 split.shard_number,
                 super::split::describe_state(split)
             )?;
+        }
+        for schedule in &self.backup_schedules {
+            formatter.write_str(&super::schedules::format_schedule(schedule))?;
         }
         for warning in &self.warnings {
             write_warning(formatter, warning)?;

@@ -7,3 +7,4 @@ mod locations;
 mod outages;
 mod snapshots;
 mod stores;
+mod time_restores;

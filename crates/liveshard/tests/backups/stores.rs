@@ -131,6 +131,15 @@ async fn s3_backup_restores_a_destroyed_cluster() {
     check_multipart_upload(store).await;
 }
 
+#[tokio::test]
+#[ignore = "needs the `weed` binary of SeaweedFS in PATH"]
+async fn s3_archive_restores_to_a_time_also_in_another_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = std::array::from_fn(|_| PortReservation::reserve_free_port().unwrap());
+    let (_server, store) = start_seaweedfs(directory.path(), &ports).await;
+    crate::time_restores::check_time_restores(store).await;
+}
+
 /// `ports` has an HTTP port and a gRPC port for each of the four services.
 async fn start_seaweedfs(
     directory: &Path,

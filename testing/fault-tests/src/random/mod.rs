@@ -18,6 +18,7 @@ mod snapshots;
 mod splits;
 mod stalls;
 mod supervisor;
+mod time_restores;
 mod unmounted_disks;
 mod vector_names;
 
@@ -48,6 +49,7 @@ const FIRST_FENCE_CHECK_SEED: u64 = 1000;
 const FIRST_VECTOR_CHECK_SEED: u64 = 2000;
 const FIRST_FLOOD_SEED: u64 = 3000;
 const FIRST_SPLIT_SEED: u64 = 100_000;
+const FIRST_TIME_RESTORE_SEED: u64 = 1_000_000;
 /// The steps of a transfer that can take minutes.
 const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
     "transfer.create_checkpoint",
@@ -93,6 +95,7 @@ struct Scenario {
     changes_vector_names: bool,
     floods_writes: bool,
     splits_shards: bool,
+    restores_to_time: bool,
 }
 
 impl Scenario {
@@ -120,7 +123,9 @@ impl Scenario {
             writes_during_restores: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 2,
             changes_vector_names: seed >= FIRST_VECTOR_CHECK_SEED && seed % 5 == 3,
             floods_writes: seed >= FIRST_FLOOD_SEED && seed % 5 == 4,
-            splits_shards: seed >= FIRST_SPLIT_SEED,
+            splits_shards: seed >= FIRST_SPLIT_SEED
+                && (seed < FIRST_TIME_RESTORE_SEED || seed.is_multiple_of(3)),
+            restores_to_time: seed >= FIRST_TIME_RESTORE_SEED,
         }
     }
 }
@@ -189,7 +194,9 @@ impl Run {
         {
             floods::limit_memory(host, seed);
         }
+        let store = scenario.restores_to_time.then(time_restores::create_store);
         let update_options = |options: &mut NodeOptions| {
+            options.backup.store = store.clone();
             if options.cluster.bootstrap {
                 options.cluster.max_cluster_version = scenario.initial_cluster_version;
             }
@@ -263,7 +270,7 @@ impl Run {
             .map(|host| (host.machine.get_failpoints()).hold_failpoint("transport.check_link"))
             .collect();
         self.workload.start_clients(2);
-        let refused_keys = RefCell::default();
+        let (refused_keys, mut time_samples) = (RefCell::default(), Vec::new());
         let load_training_points = async {
             if self.scenario.trains_codebook {
                 let load = self.workload.load_static_points(TRAINED_POINT_COUNT);
@@ -282,7 +289,10 @@ impl Run {
                 self.check_vector_names().await;
                 refused_keys.replace(self.flood_with_writes().await);
             },
-            self.check_restore_writes(),
+            async {
+                let samples = self.restore_during_faults();
+                time_samples = futures::join!(self.check_restore_writes(), samples).1;
+            },
             load_training_points,
         );
         drop(relay_checks);
@@ -292,6 +302,7 @@ impl Run {
         self.recover_shards_founded_on_lost_disks().await;
         self.check_flood(&refused_keys.take()).await;
         self.finish_step().await;
+        self.check_time_samples(time_samples).await;
         self.check_memory_accounts().await;
         self.check_lasting_fault().await;
         self.check_final_reboot().await;

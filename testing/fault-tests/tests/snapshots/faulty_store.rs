@@ -29,6 +29,8 @@ pub enum Fault {
     /// A write takes effect and fails.
     LostWriteResponse,
     RefusedWrite,
+    /// Writes wait until the fault ends.
+    HungWrite,
     /// Reads of the content fail, and those of the metadata succeed.
     UnreadableContent,
     /// Reads report that the object does not exist.
@@ -116,6 +118,9 @@ impl ObjectStore for FaultyStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         self.inject_fault(Fault::RefusedWrite, path)?;
+        while self.inject_fault(Fault::HungWrite, path).is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
         let result = self.objects.put_opts(path, payload, options).await;
         self.inject_fault(Fault::LostWriteResponse, path)
             .and(result)

@@ -106,6 +106,7 @@ async fn build_indexed_archive(
         manifests: (0..shard_count)
             .map(|id| (ShardId(id), manifest_file.clone()))
             .collect(),
+        replay: None,
     };
     let mut builder = tar::Builder::new(Vec::new());
     let mut append_entry = |name: &str, content: &[u8]| {
@@ -233,6 +234,8 @@ async fn store_as_backup(fixture: &Fixture, archive: &[u8]) -> RestoreInput {
         point_count: 1,
         holder_ids: BTreeMap::new(),
         files: BTreeMap::new(),
+        base: None,
+        config_record: None,
     };
     let put_object = async |path: String, content: Bytes| {
         fixture

@@ -1,5 +1,6 @@
 //! Snapshots, backups and restores of simulated clusters.
 
+mod archive_faults;
 mod backups;
 mod disk_space;
 mod faulty_store;
@@ -21,5 +22,6 @@ mod snapshots;
 mod sparse_vectors;
 mod store_faults;
 mod text_indexes;
+mod time_restores;
 mod vector_names;
 mod waits;

@@ -29,6 +29,7 @@ fn build_index(sample: &Sample, manifest: &[u8]) -> Vec<u8> {
         },
         codebooks: Default::default(),
         manifests: [(ShardId(0), FileDescriptor::from_content(manifest, 256))].into(),
+        replay: None,
     };
     index.to_bytes().into()
 }

@@ -1,0 +1,71 @@
+//! Ties a scheduled backup to the chains that continue it.
+
+use std::time::Duration;
+
+use liveshard_model::{ArchiveId, ChainId, ClusterId, Result, SegmentId};
+use serde::{Deserialize, Serialize};
+
+use crate::BackupStore;
+
+/// It is stored by name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveBase {
+    pub archive_id: ArchiveId,
+    /// Since the Unix epoch. Every write in the backup was sent before it.
+    pub time: Duration,
+    /// Indexed by `ShardId`.
+    pub links: Vec<ChainLink>,
+}
+
+/// It is stored by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainLink {
+    pub chain_id: ChainId,
+    /// The backup has all entries of this segment and its predecessors.
+    pub start_id: SegmentId,
+    /// No successor of `start_id` has an earlier `SegmentKey::end_time`.
+    pub start_time: Duration,
+    /// The segments through this one have the hash of the shard's manifest, so no other fork of the
+    /// chain continues the backup.
+    pub anchor_id: SegmentId,
+}
+
+#[derive(Clone, Debug)]
+pub struct ScheduledBackup {
+    pub name: String,
+    pub cluster_id: ClusterId,
+    pub collection_name: String,
+    pub is_complete: bool,
+    pub base: ArchiveBase,
+}
+
+impl BackupStore {
+    /// Returns those of all clusters, sorted by `ArchiveBase::time`.
+    pub async fn list_scheduled_backups(&self) -> Result<Vec<ScheduledBackup>> {
+        let summaries = self.list_summaries().await?.into_iter();
+        let mut backups = Vec::from_iter(summaries.filter_map(|(summary, is_complete)| {
+            Some(ScheduledBackup {
+                base: summary.base?,
+                name: summary.name,
+                cluster_id: summary.cluster_id,
+                collection_name: summary.collection_name,
+                is_complete,
+            })
+        }));
+        backups.sort_by_key(|backup| backup.base.time);
+        Ok(backups)
+    }
+
+    /// Deletes the segments of an archive that precede all its members in `backups`. A backup that begins
+    /// later needs none of them, unless there is no member: its scheduler then takes another.
+    pub async fn expire_archive(
+        &self,
+        archive_id: ArchiveId,
+        backups: &[ScheduledBackup],
+    ) -> Result<()> {
+        let members = (backups.iter()).filter(|backup| backup.base.archive_id == archive_id);
+        let links = members.flat_map(|backup| &backup.base.links);
+        let time = links.map(|link| link.start_time).min();
+        (self.expire_segments(archive_id, time.unwrap_or(Duration::MAX))).await
+    }
+}

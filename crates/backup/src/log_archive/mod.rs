@@ -1,0 +1,19 @@
+//! The archived logs in a backup store. See `journal/decisions/point-in-time-restore.md`.
+//!
+//! `logs/<archive id>/<chain id>/<end time>-<id>-<previous id>.<kind>` is one segment. Its name is
+//! enough to order it, to find a gap and to tell forks apart. No segment is ever overwritten.
+
+mod base;
+mod chain;
+mod replay;
+mod segment;
+mod windows;
+
+pub use base::{ArchiveBase, ChainLink, ScheduledBackup};
+pub use chain::Chain;
+pub use replay::LogReplay;
+pub use segment::{SegmentKey, SegmentKind};
+pub use windows::{compute_windows, merge_windows};
+
+/// The number of chains whose listings are held at once.
+const PARALLEL_CHAIN_COUNT: usize = 8;

@@ -1,0 +1,43 @@
+//! Backup schedules, the archiving of shard logs, and restores to a time. See
+//! `journal/decisions/point-in-time-restore.md`.
+
+mod archiver;
+mod cursors;
+mod permits;
+mod requests;
+mod scheduler;
+mod status;
+mod time_restore;
+mod uploader;
+
+use std::sync::Arc;
+
+pub(crate) use cursors::{create_base, sync_collection};
+use liveshard_routing::register_handler;
+use liveshard_shard_map::ShardMap;
+pub(crate) use requests::release_archive;
+pub use requests::{flush_archive, remove_schedule, set_schedule};
+pub use status::describe_schedules;
+pub use time_restore::{list_restore_windows, restore_to_time};
+
+use crate::{SnapshotCoordinator, SnapshotServer};
+
+pub(crate) fn start_archive_tasks(
+    server: &Arc<SnapshotServer>,
+    snapshots: &Arc<SnapshotCoordinator>,
+) {
+    let (runtime, transport) = (&snapshots.runtime, &snapshots.transport);
+    let uploader = uploader::Uploader::new(server.clone());
+    let archiver = archiver::Archiver::new(server.clone(), transport.clone(), uploader.clone());
+    let scheduler = scheduler::Scheduler::new(snapshots.clone());
+    register_handler(transport, &uploader, uploader::upload_segment);
+    register_handler(transport, &archiver, archiver::sync_shard);
+    register_handler(transport, server, status::report_cursors);
+    register_handler(transport, &scheduler, scheduler::run_schedule);
+    runtime.spawn_task(archiver.archive_shards()).detach();
+    runtime.spawn_task(scheduler.run_schedules()).detach();
+}
+
+fn has_schedule(map: &ShardMap) -> bool {
+    (map.collections.values()).any(|collection| collection.backup_schedule.is_some())
+}

@@ -1,0 +1,126 @@
+//! Creates and removes backup schedules.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{ArchiveId, BackupPolicy, CollectionId, Error, Result, Tagged};
+use liveshard_routing::resolve_current_collection;
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{Command, ScheduleCommand};
+use tokio::time::timeout;
+
+use super::{cursors::sync_collection, scheduler::RunSchedule, status::iterate_scheduled};
+use crate::SnapshotCoordinator;
+
+/// An unreachable store delays the deletion of a collection or of its schedule by this time.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Outlasts the detection of a failed scheduler.
+const SCHEDULER_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(15));
+
+/// Returns once the collection can be restored to the present. If the first backup fails, the
+/// collection keeps no schedule.
+pub async fn set_schedule(
+    snapshots: Arc<SnapshotCoordinator>,
+    collection_name: String,
+    policy: BackupPolicy,
+) -> Result<()> {
+    policy.validate()?;
+    let (store, cluster) = (snapshots.repository.require_store()?, &snapshots.cluster);
+    let collection = resolve_current_collection(cluster, &collection_name)
+        .await?
+        .collection;
+    cluster.load_map().check_schedule_support()?;
+    store.write_probe().await?;
+    let archive_id = ArchiveId(snapshots.runtime.generate_random_u64());
+    let command = ScheduleCommand::Set { archive_id, policy };
+    submit_command(&snapshots, collection.id, command).await?;
+    let Err(error) = call_scheduler(&snapshots, collection.id).await else {
+        // This node's `status` then shows the window.
+        let _ = cluster.read_linearizable_map().await;
+        return Ok(());
+    };
+    let is_new = (cluster.load_map().find_backup_schedule(collection.id))
+        .is_some_and(|schedule| schedule.archive_id == archive_id && schedule.record.is_none());
+    let removal = ScheduleCommand::Remove(archive_id);
+    if is_new && (submit_command(&snapshots, collection.id, removal).await).is_ok() {
+        let snapshots = snapshots.clone();
+        let runtime = snapshots.runtime.clone();
+        let release = async move { release_archive(snapshots, archive_id).await };
+        runtime.spawn_task(release).detach();
+        return Err(error);
+    }
+    Err(Error::UnknownOutcome(format!(
+        "The schedule is set, but its backup failed and is retried. See `liveshard status`. {error}"
+    )))
+}
+
+/// Keeps the backups and the archive.
+pub async fn remove_schedule(
+    snapshots: Arc<SnapshotCoordinator>,
+    collection_name: String,
+) -> Result<()> {
+    let resolved = resolve_current_collection(&snapshots.cluster, &collection_name).await?;
+    let collection = resolved.collection;
+    let command = ScheduleCommand::Remove(collection.require_backup_schedule()?.archive_id);
+    flush_archive(&snapshots, &collection.name).await;
+    submit_command(&snapshots, collection.id, command).await
+}
+
+/// Tries to archive the logs of a collection with a schedule through the present.
+pub async fn flush_archive(snapshots: &SnapshotCoordinator, collection_name: &str) {
+    let map = snapshots.cluster.load_map();
+    let collection = iterate_scheduled(&map).find(|collection| collection.name == collection_name);
+    let Some(collection) = collection.cloned() else {
+        return;
+    };
+    drop(map);
+    let sync = sync_collection(snapshots, &collection, snapshots.runtime.get_unix_time());
+    if !matches!(timeout(FLUSH_TIMEOUT, sync).await, Ok(Ok(_))) {
+        tracing::warn!(
+            collection_name,
+            "the log archive ends before the last writes"
+        );
+    }
+}
+
+/// Deletes the segments that no backup needs any more. A schedule that still writes the archive then
+/// updates its windows, and takes a backup if it has lost its last one.
+pub(crate) async fn release_archive(
+    snapshots: Arc<SnapshotCoordinator>,
+    archive_id: ArchiveId,
+) -> Result<()> {
+    let store = snapshots.repository.require_store()?;
+    let backups = store.list_scheduled_backups().await?;
+    let result = store.expire_archive(archive_id, &backups).await;
+    let map = snapshots.cluster.load_map();
+    for collection in iterate_scheduled(&map) {
+        if (collection.backup_schedule.iter()).any(|schedule| schedule.archive_id == archive_id) {
+            let (caller, id) = (snapshots.clone(), collection.id);
+            let call = async move { call_scheduler(&caller, id).await };
+            snapshots.runtime.spawn_task(call).detach();
+        }
+    }
+    result
+}
+
+async fn call_scheduler(snapshots: &SnapshotCoordinator, id: CollectionId) -> Result<()> {
+    let call_once = || async {
+        let cluster = &snapshots.cluster;
+        let node_id = cluster.find_first_reachable_node(&cluster.load_map());
+        (snapshots
+            .repository
+            .call_without_timeout(node_id, &RunSchedule(id)))
+        .await
+    };
+    SCHEDULER_BACKOFF
+        .retry_operation(call_once, |_| true)
+        .await?
+}
+
+async fn submit_command(
+    snapshots: &SnapshotCoordinator,
+    collection_id: CollectionId,
+    command: ScheduleCommand,
+) -> Result<()> {
+    let command = Command::Schedule(collection_id, Tagged(command));
+    snapshots.cluster.submit_command(command).await.map(drop)
+}

@@ -1,0 +1,113 @@
+//! Applies archived commands to the staged files of a restored founder. All founders apply the same
+//! commands to the same checkpoint, so they are as equal as the replicas of a running group. See
+//! `journal/decisions/point-in-time-restore.md`.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{TryStreamExt, stream::BoxStream};
+use liveshard_model::{Error, Result, ShardSchema};
+use liveshard_replica::{Replay, Replayer};
+use liveshard_replication::LoggedCommand;
+use liveshard_runtime::{Runtime, SpacePurpose};
+use liveshard_storage::{
+    Checkpoint, FileDescriptor, MANIFEST_FILE_NAME, Manifest, ReplicaStore, StorageContext,
+};
+
+/// The commands that follow one shard of a backup.
+pub struct ArchivedLog {
+    /// The replay ends before the first command with a later time.
+    pub end_time: Duration,
+    /// The vector columns at `end_time`, if they had ever changed.
+    pub shard_schema: Option<ShardSchema>,
+    /// The approximate size of the buffers of `segments`.
+    pub memory_bytes: u64,
+    pub segments: BoxStream<'static, Result<Vec<LoggedCommand>>>,
+}
+
+/// Replaces the files of `manifest` in `staging_directory` with those of the returned checkpoint.
+///
+/// The store is opened in a subdirectory, because a manifest in `staging_directory` commits an install.
+/// After an error, the next attempt to stage files removes that subdirectory.
+pub(crate) async fn replay_archived_log(
+    storage: Arc<StorageContext>,
+    staging_directory: PathBuf,
+    manifest: Manifest,
+    log: ArchivedLog,
+) -> Result<Arc<Checkpoint>> {
+    let (runtime, staging_directory) = (storage.get_runtime(), staging_directory.as_path());
+    let directory = staging_directory.join(format!("replay-{:x}", runtime.generate_random_u64()));
+    let disk = runtime.get_disk();
+    disk.create_directory(&directory).await?;
+    move_files(runtime, manifest.get_files(), staging_directory, &directory).await?;
+    (disk.write_atomically(&directory.join(MANIFEST_FILE_NAME), manifest.to_bytes())).await?;
+
+    let mut replayer = Replayer::new(ReplicaStore::open(&storage, &directory).await?).await?;
+    let result = apply_log(runtime, &mut replayer, log).await;
+    replayer.get_store().close_store().await;
+    let Replay {
+        command_count,
+        checkpoint,
+        ..
+    } = result?;
+    tracing::info!(command_count, "replayed the archived log");
+
+    let files = checkpoint.get_manifest().get_files();
+    move_files(runtime, files, &directory, staging_directory).await?;
+    disk.sync_directory(staging_directory).await?;
+    runtime.get_reclaimer().move_to_trash(&directory).await?;
+    Ok(checkpoint)
+}
+
+async fn apply_log(
+    runtime: &Runtime,
+    replayer: &mut Replayer,
+    mut log: ArchivedLog,
+) -> Result<Replay> {
+    let mut filter = replayer.create_filter()?;
+    'segments: while let Some(commands) = log.segments.try_next().await? {
+        runtime.pass_failpoint("restore.replay_segment").await;
+        // A write waits for disk space without a timeout, and takes the memory that it needs.
+        let byte_count = commands.iter().map(|logged| logged.command.len() as u64);
+        let _space =
+            (runtime.reserve_space("replay", SpacePurpose::Import, byte_count.sum())).await?;
+        if runtime.get_memory_account().is_full() {
+            return Err(Error::OutOfRange(
+                "the replayed points have reached their limit of the memory. Delete points, or add memory or peers".into(),
+            ));
+        }
+        for logged in commands {
+            if filter.admit_command(&logged)
+                && !(replayer.apply_command(logged.index, logged.command, log.end_time)).await?
+            {
+                break 'segments;
+            }
+            tokio::task::yield_now().await;
+        }
+        // A checkpoint releases the files that compaction has replaced.
+        if replayer.get_store().is_checkpoint_due() {
+            replayer.write_checkpoint().await?;
+        }
+    }
+    // Shards log a change of the schema at different times.
+    if let Some(schema) = &log.shard_schema {
+        replayer.get_store().apply_schema(schema);
+    }
+    replayer.write_checkpoint().await
+}
+
+async fn move_files(
+    runtime: &Runtime,
+    files: &[FileDescriptor],
+    source_directory: &Path,
+    target_directory: &Path,
+) -> Result<()> {
+    for name in files.iter().map(FileDescriptor::get_file_name) {
+        let (source, target) = (source_directory.join(&name), target_directory.join(&name));
+        runtime.get_disk().rename_path(&source, &target).await?;
+    }
+    Ok(())
+}
