@@ -100,8 +100,7 @@ def probe_round_trips(addresses: list[str], round_trips: list[tuple[str, int]]) 
         host, port = address.rsplit(":", 1)
         start_time = time.monotonic()
         with contextlib.suppress(OSError):
-            with contextlib.suppress(TimeoutError):
-                socket.create_connection((host, int(port)), PROBE_TIMEOUT_SECONDS).close()
+            socket.create_connection((host, int(port)), PROBE_TIMEOUT_SECONDS).close()
             round_trips.append((address, round((time.monotonic() - start_time) * 1e6)))
         time.sleep(1 / PROBES_PER_SECOND)
 

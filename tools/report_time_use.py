@@ -9,16 +9,20 @@ import contextlib
 import gzip
 import json
 import math
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
 # A machine has finished a phase once it has done this share of its work in that phase.
 FINISHED_SHARE = 0.99
+# A machine with less than this share of the busiest one's work takes no part in the phase.
+MIN_WORK_SHARE = 0.03
 SLOWEST_MACHINE_COUNT = 4
+STOLEN_CORE_BOUNDS = [0, 0.5, 1.5, 3, math.inf]
 
 
 @dataclass
@@ -63,6 +67,14 @@ class Usage:
         return math.nan
 
 
+def sum_usages(usages: Iterable[Usage]) -> Usage:
+    total = Usage()
+    for usage in usages:
+        total.seconds += usage.seconds
+        total.changes.update(usage.changes)
+    return total
+
+
 @dataclass
 class Machine:
     name: str
@@ -73,7 +85,7 @@ class Machine:
 
     def select_lines(self, phase: Phase) -> Iterator[tuple[float, dict[str, Any]]]:
         """Yield the length and the line of each interval whose middle is in the phase."""
-        for previous, line in zip(self.lines, self.lines[1:], strict=False):
+        for previous, line in pairwise(self.lines):
             if phase.start_time <= (previous["time"] + line["time"]) / 2 < phase.end_time:
                 yield line["time"] - previous["time"], line
 
@@ -84,13 +96,11 @@ class Machine:
             usage.changes.update(line["changes"])
         return usage
 
-    def find_finish_seconds(self, phase: Phase) -> float | None:
+    def find_finish_seconds(self, phase: Phase) -> float:
         lines = [line for _, line in self.select_lines(phase)]
         totals = list(accumulate(line["changes"].get(phase.work_counter, 0) for line in lines))
-        for line, total in zip(lines, totals, strict=True):
-            if total >= FINISHED_SHARE * totals[-1] > 0:
-                return float(line["time"] - phase.start_time)
-        return None
+        index = bisect_left(totals, FINISHED_SHARE * totals[-1])
+        return float(lines[index]["time"] - phase.start_time)
 
 
 def read_machine(path: Path) -> Machine:
@@ -102,15 +112,17 @@ def read_machine(path: Path) -> Machine:
     return Machine(path.name.split(".")[0], lines)
 
 
-def list_phases(report: dict[str, Any]) -> Iterator[Phase]:
+def list_phases(report_name: str, report: dict[str, Any]) -> Iterator[Phase]:
     if times := report["ingestion"]:
         yield Phase("Upload", times["upload_start"], times["upload_end"], "disk.written_bytes")
         yield Phase("Indexing", times["upload_end"], times["indexing_end"], "running.background")
     for load in report["loads"]:
-        for window in load["windows"]:
+        # Without a transfer, a degraded window shows only heartbeats that an overload has delayed.
+        for window in load["windows"] if load["max_transfer_count"] else [load["total"]]:
             start_time = window["start_unix_seconds"]
-            state, counter = ("", None) if window["is_redundant"] else (", rebuild", "replicas")
-            name = f"{load['search_rate']:,}/s{state}"
+            is_rebuild = load["max_transfer_count"] and not window["is_redundant"]
+            state, counter = (", rebuild", "running.transfer") if is_rebuild else ("", None)
+            name = f"{report_name}: {load['search_rate']:,}/s{state}"
             yield Phase(name, start_time, start_time + window["duration_seconds"], counter, window)
 
 
@@ -180,6 +192,26 @@ def collect_round_trips_ms(machines: list[Machine], phase: Phase) -> dict[str, l
     return round_trips
 
 
+def describe_stolen_time(
+    usages: dict[str, Usage], round_trips: dict[str, list[float]]
+) -> Iterator[dict[str, str]]:
+    for low, high in pairwise(STOLEN_CORE_BOUNDS):
+        names = [name for name in usages if low <= usages[name].get_rate("cpu.steal") < high]
+        if names:
+            usage = sum_usages(usages[name] for name in names)
+            group_round_trips = (value for name in names for value in round_trips[name])
+            row = {
+                "Machines": len(names),
+                "Idle cores": usage.get_rate("cpu.idle", "cpu.iowait"),
+                "Scans/s": usage.count_samples("first_read") / usage.seconds,
+                "Round trip p50": get_percentile(group_round_trips, 0.5),
+            }
+            for stage in ["first_read", "read_barrier", "part_service", "first_round", "search"]:
+                row[stage] = usage.compute_mean_ms(stage)
+            cells = {name: format_numbers(value) for name, value in row.items()}
+            yield {"Stolen cores": f"{low} to {high}"} | cells
+
+
 def describe_phase(
     phase: Phase, machines: list[Machine], link: str
 ) -> Iterator[tuple[str, dict[str, str]]]:
@@ -188,8 +220,12 @@ def describe_phase(
     row = {"Seconds": format_numbers(phase.end_time - phase.start_time)}
     finish_times = {}
     if phase.work_counter:
-        times = ((server.name, server.find_finish_seconds(phase)) for server in servers)
-        finish_times = {name: seconds for name, seconds in times if seconds is not None}
+        amounts = [server.measure_usage(phase).changes[phase.work_counter] for server in servers]
+        finish_times = {
+            server.name: server.find_finish_seconds(phase)
+            for server, amount in zip(servers, amounts, strict=True)
+            if amount > MIN_WORK_SHARE * max(amounts)
+        }
         row["Machines with work"] = str(len(finish_times))
         row["Finished: 50%, 90%, last"] = format_spread(finish_times.values())
     yield "Phases", row | (describe_window(phase.window) if phase.window else {})
@@ -206,7 +242,7 @@ def describe_phase(
         )
         yield f"{title}: the median machine, the 90th percentile and the maximum; CPU in cores", row
 
-    total = Usage(1, sum((usage.changes for usage in usages.values()), Counter()))
+    total = Usage(1, sum_usages(usages.values()).changes)
     search_count = total.changes["requests.search.ok"]
     if phase.window and search_count:
         stages = sorted(name[4:] for name in total.changes if name.startswith("sum."))
@@ -228,6 +264,8 @@ def describe_phase(
             "Wakeups": format_numbers(total.changes["process.wakeups"] / search_count),
         }
         yield "Cost of a successful search on all servers, with its share of the writes", row
+        for row in describe_stolen_time(usages, round_trips):
+            yield "Servers by the cores that their hosts took; mean times in ms", row
 
     lateness = finish_times or {
         name: usage.compute_mean_ms("part_service") + get_percentile(round_trips[name] or [0], 0.9)
@@ -255,7 +293,7 @@ def main() -> None:
     machines = [machine for machine in map(read_machine, arguments.recordings) if machine.lines]
     tables = defaultdict(list)
     for path in arguments.reports:
-        for phase in list_phases(json.loads(path.read_text())):
+        for phase in list_phases(path.stem, json.loads(path.read_text())):
             for title, row in describe_phase(phase, machines, arguments.link):
                 tables[title].append({"Phase": phase.name} | row)
     for title, rows in tables.items():

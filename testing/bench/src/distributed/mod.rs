@@ -96,6 +96,8 @@ struct LoadReport {
     collection_change_ms: Vec<f64>,
     /// Empty except on client 0.
     windows: Vec<Window>,
+    /// All of `windows` as one.
+    total: Option<Window>,
     /// The part of the degraded windows in which a transfer was running.
     during_transfers: Option<TrafficSummary>,
 }
@@ -350,6 +352,17 @@ async fn measure_load(
                 ),
             })
         });
+    let whole_interval = started_at..ended_at;
+    let measured_samples = samples_by_window
+        .iter()
+        .filter(|(index, _)| index.is_some());
+    let measured_samples =
+        Vec::from_iter(measured_samples.flat_map(|(_, samples)| samples).copied());
+    let total = (!measured_samples.is_empty()).then(|| Window {
+        is_redundant: intervals.len() == 1,
+        start_unix_seconds: to_unix_seconds(started_at),
+        traffic: WindowSummary::from_samples(&measured_samples, &whole_interval),
+    });
     let transfer_intervals = &history.transfer_intervals;
     let transfer_samples =
         (samples.iter()).filter(|sample| sample.overlaps_any(transfer_intervals));
@@ -360,6 +373,7 @@ async fn measure_load(
         max_transfer_count: history.max_transfer_count,
         collection_change_ms: history.collection_change_ms,
         windows: windows.collect(),
+        total,
         during_transfers: (!transfer_intervals.is_empty())
             .then(|| TrafficSummary::from_samples(transfer_samples)),
     });
