@@ -14,6 +14,7 @@ mod replica_lags;
 mod replica_weights;
 mod resolved_collection;
 mod retry;
+mod round_trip_weights;
 
 pub use cover_plan::Assignment;
 pub use local_data::{get_codebook, get_local_replica, may_be_replaced};

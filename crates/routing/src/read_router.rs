@@ -14,6 +14,7 @@ use crate::{
     kept_covers::KeptCovers,
     replica_lags::omit_lagging_replicas,
     replica_weights::{MIN_SHARE, choose_candidate, draw_index},
+    round_trip_weights::RoundTripWeights,
 };
 
 /// From this many nodes per read, messages and the slowest node matter more than scan time.
@@ -45,6 +46,10 @@ const HEDGE_COST_TOKENS: u32 = 20;
 /// The token bucket's size in hedges. An unreachable rack needs more in a larger cluster.
 const MIN_HEDGE_BURST: u32 = 64;
 const HEDGE_BURST_PER_PEER: u32 = 12;
+/// Early hedges add at most 10% to the load, and only while the coordinator has CPU time to spare.
+const EARLY_HEDGE_TOKENS_PER_READ: u32 = 2;
+const MAX_EARLY_HEDGE_TOKENS: u32 = MIN_HEDGE_BURST * HEDGE_COST_TOKENS;
+const MAX_EARLY_HEDGE_CPU_PERMILLE: u16 = 500;
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
 /// The stall delay as a multiple of the hedge delay, and its growth per slow node.
 const STALL_DELAY_FACTOR: u32 = 8;
@@ -73,6 +78,7 @@ struct RouterState {
     rotation: u32,
     mean_latency: Duration,
     hedge_tokens: u32,
+    early_hedge_tokens: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -183,6 +189,12 @@ impl ReadRouter {
         if nodes.iter().any(is_preferred) {
             nodes.retain(is_preferred);
         }
+        if !matches!(policy, Policy::LeastPending) {
+            let weights = RoundTripWeights::from_statuses(nodes.iter().map(|node| &node.1));
+            for (_, status, share) in &mut nodes {
+                *share *= weights.compute_weight(status);
+            }
+        }
         let own_id = self.transport.get_node_id();
         let sample = f64::from(state.rotation) / 2_f64.powi(32);
         match policy {
@@ -237,6 +249,11 @@ impl ReadRouter {
         state.covers.record_latency_ratio(node_id, f64::INFINITY);
     }
 
+    /// Records that `node_id` has lost to an early hedge. One such loss is no reason for a penalty.
+    pub fn record_late_part(&self, node_id: NodeId) {
+        (self.state.lock().covers).record_latency_ratio(node_id, f64::INFINITY);
+    }
+
     /// Records a successful attempt of a hedged operation.
     pub fn record_latency(&self, node_id: NodeId, latency: Duration) {
         self.add_hedge_token();
@@ -253,8 +270,18 @@ impl ReadRouter {
     pub fn add_hedge_token(&self) {
         let max_hedge_count =
             MIN_HEDGE_BURST.max(HEDGE_BURST_PER_PEER * self.transport.get_peer_count() as u32);
-        let tokens = &mut self.state.lock().hedge_tokens;
-        *tokens = (max_hedge_count * HEDGE_COST_TOKENS).min(*tokens + 1);
+        let state = &mut *self.state.lock();
+        state.hedge_tokens = (max_hedge_count * HEDGE_COST_TOKENS).min(state.hedge_tokens + 1);
+        state.early_hedge_tokens =
+            MAX_EARLY_HEDGE_TOKENS.min(state.early_hedge_tokens + EARLY_HEDGE_TOKENS_PER_READ);
+    }
+
+    /// Returns whether one more early hedge is allowed. These have a budget of their own, so that
+    /// they leave the other one for failures.
+    pub fn try_spend_early_hedge_tokens(&self) -> bool {
+        let own_status = self.transport.get_peer_status(self.transport.get_node_id());
+        own_status.gauges.cpu_permille < MAX_EARLY_HEDGE_CPU_PERMILLE
+            && try_spend_tokens(&mut self.state.lock().early_hedge_tokens)
     }
 
     pub fn get_hedge_delay(&self) -> Duration {
@@ -271,12 +298,13 @@ impl ReadRouter {
 
     /// Returns whether the budget allows one more hedge.
     pub fn try_spend_hedge_tokens(&self) -> bool {
-        let mut state = self.state.lock();
-        let remaining_tokens = state.hedge_tokens.checked_sub(HEDGE_COST_TOKENS);
-        remaining_tokens
-            .map(|tokens| state.hedge_tokens = tokens)
-            .is_some()
+        try_spend_tokens(&mut self.state.lock().hedge_tokens)
     }
+}
+
+fn try_spend_tokens(tokens: &mut u32) -> bool {
+    let remaining_tokens = tokens.checked_sub(HEDGE_COST_TOKENS);
+    remaining_tokens.map(|count| *tokens = count).is_some()
 }
 
 pub struct PendingRead<'a> {

@@ -27,6 +27,10 @@ use crate::{
 
 /// Bounds the rate at which senders resend to a peer that keeps closing a connection.
 const MESSAGE_LOSS_REPORT_DELAY: Duration = Duration::from_millis(10);
+/// The window of `PeerStatus::mean_round_trip_time`: 1.6 s for a peer in use, and up to 10 s otherwise.
+const ROUND_TRIP_WINDOW_COUNT: u32 = 16;
+/// A longer round trip counts as this multiple of the mean plus 1 ms, so that one stall has little effect.
+const MAX_ROUND_TRIP_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerStatus {
@@ -39,6 +43,8 @@ pub struct PeerStatus {
     pub last_heard: Option<Instant>,
     /// The duration of that heartbeat. Zero before the first one.
     pub round_trip_time: Duration,
+    /// The moving average of `round_trip_time`.
+    pub mean_round_trip_time: Duration,
     /// Increases whenever messages to the peer may have been lost and can be sent again.
     pub connection_generation: u64,
     /// The latest values that the peer reported.
@@ -60,6 +66,20 @@ impl PeerStatus {
     /// Whether the peer is expected to answer a request that uses its disk without delay.
     pub fn is_responsive(&self) -> bool {
         self.is_reachable && !self.gauges.disk_stall.is_stalled()
+    }
+
+    /// Returns the mean that includes `sample`.
+    fn update_mean_round_trip_time(&self, sample: Duration) -> Duration {
+        let mean = self.mean_round_trip_time;
+        // The first heartbeat on a connection includes its handshakes.
+        if !self.is_reachable {
+            return mean;
+        }
+        if mean.is_zero() {
+            return sample;
+        }
+        let sample = sample.min(mean * MAX_ROUND_TRIP_FACTOR + Duration::from_millis(1));
+        (mean * (ROUND_TRIP_WINDOW_COUNT - 1) + sample) / ROUND_TRIP_WINDOW_COUNT
     }
 
     /// Returns the time since the peer or its disk last responded, unless it never has.
@@ -274,12 +294,13 @@ impl Peer {
 
     pub(crate) fn record_heartbeat(&self, shared: &Shared, send_time: Instant, gauges: Gauges) {
         let mut state = self.state.lock();
-        let was_reachable = state.status.is_reachable;
+        let (was_reachable, round_trip_time) = (state.status.is_reachable, send_time.elapsed());
         state.status = PeerStatus {
             is_reachable: true,
             is_down: false,
             last_heard: Some(send_time),
-            round_trip_time: send_time.elapsed(),
+            round_trip_time,
+            mean_round_trip_time: state.status.update_mean_round_trip_time(round_trip_time),
             connection_generation: state.status.connection_generation + u64::from(!was_reachable),
             gauges,
             ..state.status
