@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use itertools::Itertools;
 use liveshard_model::NodeId;
 use tokio::time::Instant;
 
@@ -21,6 +22,13 @@ const MAX_DELEGATE_RATE: f64 = 500.0;
 const MAX_DELEGATE_RATE_PER_CORE: f64 = 250.0;
 /// With fewer nodes per delegate, the additional call costs as much as the larger frames save.
 const MIN_NODES_PER_DELEGATE: usize = 3;
+/// A delegate of wider searches sends over 10,000 parts per second, which saturates its link. On 120
+/// machines that halved the throughput. See `journal/decisions/slow-machines.md`.
+const MAX_COVER_NODE_COUNT: usize = 20;
+/// A node forwards its searches to one whose CPU utilization is lower by this much.
+const MIN_CPU_DIFFERENCE_PERMILLE: u16 = 250;
+/// The number of random nodes among which it looks for one.
+const SAMPLED_NODE_COUNT: usize = 4;
 /// Much longer than the skew of synchronized clocks.
 const ROTATION_INTERVAL: Duration = Duration::from_millis(500);
 /// From this mean latency on, the nodes of the delegates' covers may be saturated.
@@ -45,6 +53,8 @@ pub(crate) struct Topology {
     pub node_count: usize,
     pub own_index: usize,
     pub core_count: usize,
+    /// The number of nodes that one search reads.
+    pub cover_node_count: usize,
     pub replication_factor: usize,
 }
 
@@ -78,8 +88,30 @@ impl Topology {
         let count = ((total_rate / max_rate).round() as usize).max(min_count);
         let saves_messages =
             total_rate >= MIN_TOTAL_RATE && count <= self.node_count / MIN_NODES_PER_DELEGATE;
-        if saves_messages { count } else { 0 }
+        if saves_messages && self.cover_node_count <= MAX_COVER_NODE_COUNT {
+            count
+        } else {
+            0
+        }
     }
+}
+
+/// Returns the nodes for the call and the hedge of a coordinator that is much busier than others, as
+/// when its host takes its CPU time. It would delay each round of a search, but delays a call once.
+///
+/// `random_nodes` yields the CPU permille and the id of a random node, or `None` for an unusable one.
+pub(crate) fn choose_idler_nodes(
+    own_id: NodeId,
+    own_cpu_permille: u16,
+    random_nodes: impl Iterator<Item = Option<(u16, NodeId)>>,
+) -> Option<(NodeId, NodeId)> {
+    let max_cpu_permille = own_cpu_permille.checked_sub(MIN_CPU_DIFFERENCE_PERMILLE)?;
+    let mut node_ids = (random_nodes.take(SAMPLED_NODE_COUNT).flatten())
+        .filter(|&(cpu_permille, _)| cpu_permille <= max_cpu_permille)
+        .sorted()
+        .dedup()
+        .map(|(_, node_id)| node_id);
+    Some((node_ids.next()?, node_ids.next().unwrap_or(own_id)))
 }
 
 /// The recent wide searches of this node's own clients.
@@ -125,8 +157,6 @@ impl SearchHistory {
 
 #[cfg(test)]
 mod tests {
-    use itertools::Itertools;
-
     use super::*;
 
     fn create_topology(own_index: usize, core_count: usize) -> Topology {
@@ -134,6 +164,7 @@ mod tests {
             node_count: 120,
             own_index,
             core_count,
+            cover_node_count: MAX_COVER_NODE_COUNT,
             replication_factor: 3,
         }
     }
@@ -175,6 +206,33 @@ mod tests {
             let counts =
                 search_rates.map(|rate| topology.count_delegates(create_load(rate, latency_ms)));
             assert_eq!(counts, expected);
+        }
+    }
+
+    #[test]
+    fn searches_of_too_many_nodes_are_not_concentrated() {
+        let mut topology = create_topology(0, 8);
+        topology.cover_node_count += 1;
+        assert_eq!(topology.count_delegates(create_load(80.0, 20)), 0);
+    }
+
+    #[test]
+    fn only_a_much_busier_node_forwards_to_the_idlest_of_its_sample() {
+        let sample = [
+            Some((200, 2)),
+            None,
+            Some((100, 3)),
+            Some((100, 3)),
+            Some((0, 4)),
+        ];
+        let nodes = sample.map(|node| node.map(|(cpu_permille, id)| (cpu_permille, NodeId(id))));
+        for (own_cpu_permille, expected) in [(349, None), (350, Some((3, 1))), (450, Some((3, 2)))]
+        {
+            let node_ids = choose_idler_nodes(NodeId(1), own_cpu_permille, nodes.into_iter());
+            assert_eq!(
+                node_ids.map(|(first, second)| (first.0, second.0)),
+                expected
+            );
         }
     }
 
