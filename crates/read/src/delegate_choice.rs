@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use itertools::Itertools;
 use liveshard_model::NodeId;
 use tokio::time::Instant;
 
@@ -25,10 +24,6 @@ const MIN_NODES_PER_DELEGATE: usize = 3;
 /// A delegate of wider searches sends over 10,000 parts per second, which saturates its link. On 120
 /// machines that halved the throughput. See `journal/decisions/slow-machines.md`.
 const MAX_COVER_NODE_COUNT: usize = 20;
-/// A node forwards its searches to one whose CPU utilization is lower by this much.
-const MIN_CPU_DIFFERENCE_PERMILLE: u16 = 250;
-/// The number of random nodes among which it looks for one.
-const SAMPLED_NODE_COUNT: usize = 4;
 /// Much longer than the skew of synchronized clocks.
 const ROTATION_INTERVAL: Duration = Duration::from_millis(500);
 /// From this mean latency on, the nodes of the delegates' covers may be saturated.
@@ -96,24 +91,6 @@ impl Topology {
     }
 }
 
-/// Returns the nodes for the call and the hedge of a coordinator that is much busier than others, as
-/// when its host takes its CPU time. It would delay each round of a search, but delays a call once.
-///
-/// `random_nodes` yields the CPU permille and the id of a random node, or `None` for an unusable one.
-pub(crate) fn choose_idler_nodes(
-    own_id: NodeId,
-    own_cpu_permille: u16,
-    random_nodes: impl Iterator<Item = Option<(u16, NodeId)>>,
-) -> Option<(NodeId, NodeId)> {
-    let max_cpu_permille = own_cpu_permille.checked_sub(MIN_CPU_DIFFERENCE_PERMILLE)?;
-    let mut node_ids = (random_nodes.take(SAMPLED_NODE_COUNT).flatten())
-        .filter(|&(cpu_permille, _)| cpu_permille <= max_cpu_permille)
-        .sorted()
-        .dedup()
-        .map(|(_, node_id)| node_id);
-    Some((node_ids.next()?, node_ids.next().unwrap_or(own_id)))
-}
-
 /// The recent wide searches of this node's own clients.
 #[derive(Default)]
 pub(crate) struct SearchHistory {
@@ -157,6 +134,8 @@ impl SearchHistory {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
 
     fn create_topology(own_index: usize, core_count: usize) -> Topology {
@@ -214,26 +193,6 @@ mod tests {
         let mut topology = create_topology(0, 8);
         topology.cover_node_count += 1;
         assert_eq!(topology.count_delegates(create_load(80.0, 20)), 0);
-    }
-
-    #[test]
-    fn only_a_much_busier_node_forwards_to_the_idlest_of_its_sample() {
-        let sample = [
-            Some((200, 2)),
-            None,
-            Some((100, 3)),
-            Some((100, 3)),
-            Some((0, 4)),
-        ];
-        let nodes = sample.map(|node| node.map(|(cpu_permille, id)| (cpu_permille, NodeId(id))));
-        for (own_cpu_permille, expected) in [(349, None), (350, Some((3, 1))), (450, Some((3, 2)))]
-        {
-            let node_ids = choose_idler_nodes(NodeId(1), own_cpu_permille, nodes.into_iter());
-            assert_eq!(
-                node_ids.map(|(first, second)| (first.0, second.0)),
-                expected
-            );
-        }
     }
 
     #[test]

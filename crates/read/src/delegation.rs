@@ -22,11 +22,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    delegate_choice::{Topology, choose_idler_nodes},
-    query_executor::QueryExecutor,
-    remote_part::measure_encoding,
-    search::is_one_page,
-    search_dispatch::coordinate_searches,
+    delegate_choice::Topology, query_executor::QueryExecutor, remote_part::measure_encoding,
+    search::is_one_page, search_dispatch::coordinate_searches,
 };
 
 /// A page with a higher limit or a larger encoding runs on its own coordinator.
@@ -125,22 +122,7 @@ fn choose_delegates(
     let reader = &executor.reader;
     let (map, own_id) = (reader.cluster.load_map(), reader.transport.get_node_id());
     let mut history = executor.search_history.lock();
-    let load = history.record_arrival(Instant::now());
-    let is_usable = |&node_id: &NodeId| {
-        !history.is_penalized(node_id) && reader.transport.get_peer_status(node_id).is_responsive()
-    };
-    let get_cpu_permille = |node_id| {
-        reader
-            .transport
-            .get_peer_status(node_id)
-            .gauges
-            .cpu_permille
-    };
-    let random_indexes = std::iter::repeat_with(|| reader.runtime.generate_random_u64() as usize);
-    let random_ids = random_indexes.map(|index| {
-        let node_id = *map.nodes.keys().nth(index.checked_rem(map.nodes.len())?)?;
-        is_usable(&node_id).then(|| (get_cpu_permille(node_id), node_id))
-    });
+    let load = history.record_arrival(Instant::now())?;
     let topology = Topology {
         node_count: map.nodes.len(),
         own_index: map.nodes.keys().position(|&node_id| node_id == own_id)?,
@@ -148,16 +130,14 @@ fn choose_delegates(
         cover_node_count: (reader.read_router).estimate_node_count(&resolved.collection.config),
         replication_factor: resolved.collection.config.replication_factor as usize,
     };
-    let unix_time = reader.runtime.get_unix_time();
-    let mut node_ids = (load.into_iter())
-        .flat_map(|load| topology.iterate_delegate_indexes(load, unix_time))
+    let is_usable = |&node_id: &NodeId| {
+        !history.is_penalized(node_id) && reader.transport.get_peer_status(node_id).is_responsive()
+    };
+    let mut node_ids = (topology.iterate_delegate_indexes(load, reader.runtime.get_unix_time()))
         .filter_map(|index| map.nodes.keys().nth(index).copied())
         .take_while(|&node_id| node_id != own_id)
         .filter(is_usable);
-    match node_ids.next() {
-        Some(node_id) => Some((node_id, node_ids.next().unwrap_or(own_id))),
-        None => choose_idler_nodes(own_id, get_cpu_permille(own_id), random_ids),
-    }
+    Some((node_ids.next()?, node_ids.next().unwrap_or(own_id)))
 }
 
 /// Returns `None` if this node must coordinate `search` itself. A hedge goes to another delegate
