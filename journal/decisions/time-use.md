@@ -95,7 +95,7 @@ They were slower machines. At 300 searches/s, on the 98 servers whose recordings
 | 3 to 5 | 9 | 12, 76 | 2.4, 22, 18 | 85 | 3.1; 1.3 |
 
 1. **The tail of each round.** A typical part takes 9 ms and a typical round 66 ms. The slowest machines still got three quarters of a full share, and a hedge came after 56 ms.
-   At saturation the routing equalized the servers' own CPU time, so slow machines queued while fast ones were half idle.
+   At saturation the routing equalized the servers' own CPU time, so slow machines queued while fast ones were half idle. See [slow-machines.md](slow-machines.md).
 2. **Delegation.** A delegate of 500 searches/s sends 165 MB/s, the limit of its link, and every machine takes its turn, however slow. Under overload, timeouts repeated 60% to 100% of the first rounds.
 3. **The scans** cost 35 to 45 ms per search, where 80,000 searches/s allow 12 ms for everything. Even perfect balance would give only 11,000 searches/s.
 4. **The probe budget** was published four minutes after the collection was green. Until then a search sent 410 to 510 kB, and afterwards 280 to 330.

@@ -1,0 +1,45 @@
+# Wide searches on machines of unequal speed
+
+## Problem
+
+On [120 virtual machines](time-use.md), a typical part took 9 ms and a typical round of 40 parts took 66 ms. A quarter of the machines lost over 1.5 of their 8 vCPUs to their hosts,
+and still got 73% to 86% of a healthy machine's parts. Three things hid them from [the routing](read-routing.md):
+
+- A coordinator learned latencies only from its own parts, over 32 of them, and forgot them with a half-life of 2 s. At 2.5 searches/s it learned nothing. A delegate's turn ends after 500 ms.
+- A node reported only its process's CPU time. At saturation all used 2.5 to 2.8 cores, while 4.4 were idle on the healthy machines and 1.3 on the slowest.
+- A hedge came after four times the mean latency, or 56 ms.
+
+## Changes
+
+| Change | Rule | Rejected |
+| --- | --- | --- |
+| Weights by round trips | Each node averages the heartbeats of each peer. A replica's weight falls with the tenth power of its round trip plus 1 ms, relative to the nearest replica. The exponent falls to zero as that replica's utilization goes from 40% to 75%. | A service time that each node reports: it needs a new message, an unused node has none, and all coordinators would react to the same value at once. Not built. |
+| Stolen time counts as utilization | The existing CPU weights then equalize the idle time. | |
+| Early hedges | A part of a wide read is hedged from 1.5 times the mean latency, and at least 8 ms, once five sixths of its round have returned. They have a budget of 10%, and stop at a utilization of 50%. | A lower delay for all parts. An expensive query or a stalled coordinator delays all 40, whose hedges would be as slow. Not built. |
+| No delegates for searches of over 20 nodes | With 33 to 40 nodes per search, delegation raised the p50 from 92 to 141 ms, and halved the throughput under overload. With 13 it saves a third of the CPU time. The bound between them is a guess. | A bound on a delegate's bytes. At 175 searches/s per delegate, frames would hold 1.4 parts. Not built. |
+
+## Simulation
+
+72 nodes with 24 shards and links of 1 ms pause for 3%, 12%, 28% or 50% of the time, in the proportions of the real machines, and for 12 ms on average. The simulator has no CPU time, so it shows
+only the latency of a light load, and not the effect of the stolen time in the utilization. One binary had temporary switches. Cells have seeds 1, 2 and 3, of 1,000 searches each, in virtual ms.
+The ignored test in `testing/fault-tests/tests/slow_machines.rs` repeats the measurement.
+
+| Variant | p50 | p99 | Hedges per search |
+| --- | --- | --- | --- |
+| Before | 37, 41, 30 | 113, 110, 88 | 1.3 |
+| Weights by round trips alone | 31, 30, 28 | 97, 93, 85 | 1.2 |
+| Early hedges alone | 37, 38, 25 | 111, 97, 87 | 3.3 |
+| Forwarding alone | 38, 44, 30 | 105, 123, 91 | 1.3 |
+| All three | 26, 25, 25 | 81, 90, 89 | 3.1 |
+
+**Forwarding lost.** A coordinator whose utilization was 25 points above that of a random other node sent it the whole search, so that its own pauses would delay one call instead of two rounds.
+The additional call cost as much. The commit "Forward the searches of a busy coordinator, and concentrate none of over 20 nodes" has it, and the next one removes it.
+
+With one seed, these gained nothing beyond the noise: early hedges of the second round, and hedges from the mean latency for a third of the parts, which doubled their number. An exponent of 14 instead of 6 lowered the p50 from 33 to 29 ms.
+
+## What remains
+
+Wrong guess: that choosing the best of three replicas would bring a round near the latency of one part, 5 ms here. It stays at 18 ms. A [read barrier](read-barrier.md) needs two of the three replicas, so a part is as slow as the
+second best. With a quarter of the machines slow, that is a slow one in 16% of the groups, and thus in almost every search. Only leases would avoid it, and they need clocks.
+
+A slow machine's heartbeats still time out after 300 ms under overload, which closes its connections. A timeout that grows with the round trip was not built, because it would also delay the detection of real failures.
