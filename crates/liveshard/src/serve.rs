@@ -240,7 +240,7 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
     options.validate_advertised_address()?;
     // Acknowledged writes are durable and startup always recovers from the log, so the node's tasks
     // need no orderly end. They run until the process exits.
-    let executor = Box::leak(Box::new(liveshard_runtime::build_foreground_executor()?));
+    let executor = liveshard_runtime::ForegroundExecutor::start()?;
     match executor.block_on(serve_until_exit(&options, server_options))? {
         None => Ok(()),
         Some(Exit::Removed(message)) => {

@@ -36,7 +36,7 @@ pub use disk::{
 };
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
-pub use host::{DiskLimits, bind_listener, build_foreground_executor, set_allocator_purge};
+pub use host::{DiskLimits, ForegroundExecutor, bind_listener, set_allocator_purge};
 pub use memory_account::{MemoryAccount, MemoryCharge, MemoryShare};
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use quota::{QuotaAwareDisk, QuotaProbe};
@@ -46,6 +46,6 @@ pub use request_scope::RequestScope;
 pub use runtime::{Executor, MAX_INLINE_COST_NS, Platform, Pool, Runtime};
 pub use space_budget::{SpaceBudget, SpacePurpose, SpaceReservation, SpaceShortage};
 pub use stage_timings::{Stage, StageMaxima, StageTimer, StageTimings};
-pub use task::Task;
+pub use task::{Task, TaskHandle};
 pub use volatile_file::VolatileFile;
 pub use working_memory::{WorkingMemory, WorkingReservation};

@@ -11,11 +11,11 @@ use std::{
 
 use futures::future::BoxFuture;
 use liveshard_model::ClusterVersion;
-use tokio::task::AbortHandle;
 
 use crate::{
     BulkIo, Disk, Failpoints, MemoryAccount, Network, Reclaimer, RequestScope, SpaceBudget, Stage,
-    StageTimer, StageTimings, Task, VolatileFile, memory_budget::MemoryBudget, task::run_job,
+    StageTimer, StageTimings, Task, TaskHandle, VolatileFile, memory_budget::MemoryBudget,
+    task::run_job,
 };
 
 /// The longest step of a log entry that runs on an executor thread.
@@ -55,7 +55,7 @@ pub enum Pool {
 
 /// The process-level services behind a [`Runtime`], whose methods document the semantics.
 pub trait Platform: Send + Sync {
-    fn spawn_future(&self, executor: Executor, future: BoxFuture<'static, ()>) -> AbortHandle;
+    fn spawn_future(&self, executor: Executor, future: BoxFuture<'static, ()>) -> TaskHandle;
     fn submit_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
     fn get_thread_count(&self, pool: Pool) -> usize;
     fn generate_random_u64(&self) -> u64;

@@ -18,7 +18,16 @@ use crate::{Executor, Platform};
 #[derive(Debug)]
 pub struct Task<T> {
     output: oneshot::Receiver<T>,
-    abort_handle: Option<AbortHandle>,
+    /// `None` once the task is detached.
+    handle: Option<TaskHandle>,
+}
+
+/// What a [`Platform`] returns for a spawned future.
+#[derive(Debug)]
+pub enum TaskHandle {
+    Tokio(AbortHandle),
+    /// Dropping it aborts the task.
+    Foreground(async_task::Task<()>),
 }
 
 impl<T> Task<T> {
@@ -34,19 +43,22 @@ impl<T> Task<T> {
         let future = future.map(|output| drop(sender.send(output)));
         Self {
             output,
-            abort_handle: Some(platform.spawn_future(executor, Box::pin(future))),
+            handle: Some(platform.spawn_future(executor, Box::pin(future))),
         }
     }
 
     /// Lets the task run until it returns or its node stops.
     pub fn detach(mut self) {
-        self.abort_handle = None;
+        if let Some(TaskHandle::Foreground(task)) = self.handle.take() {
+            task.detach();
+        }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.abort_handle
-            .as_ref()
-            .is_some_and(AbortHandle::is_finished)
+        self.handle.as_ref().is_some_and(|handle| match handle {
+            TaskHandle::Tokio(handle) => handle.is_finished(),
+            TaskHandle::Foreground(task) => task.is_finished(),
+        })
     }
 
     /// Returns the output, or `None` if the task's node stopped first.
@@ -65,8 +77,8 @@ impl<T> Future for Task<T> {
 
 impl<T> Drop for Task<T> {
     fn drop(&mut self) {
-        if let Some(abort_handle) = &self.abort_handle {
-            abort_handle.abort();
+        if let Some(TaskHandle::Tokio(handle)) = &self.handle {
+            handle.abort();
         }
     }
 }

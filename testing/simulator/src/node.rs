@@ -3,9 +3,8 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use liveshard_runtime::{Executor, Failpoints, Platform, Pool, Runtime, VolatileFile};
+use liveshard_runtime::{Executor, Failpoints, Platform, Pool, Runtime, TaskHandle, VolatileFile};
 use parking_lot::Mutex;
-use tokio::task::AbortHandle;
 
 use crate::{
     SimulatedDisk, SimulatedNetwork,
@@ -214,8 +213,8 @@ struct SimulatedPlatform {
 }
 
 impl Platform for SimulatedPlatform {
-    fn spawn_future(&self, _executor: Executor, future: BoxFuture<'static, ()>) -> AbortHandle {
-        self.process.spawn_future(future)
+    fn spawn_future(&self, _executor: Executor, future: BoxFuture<'static, ()>) -> TaskHandle {
+        TaskHandle::Tokio(self.process.spawn_future(future))
     }
 
     fn submit_job(&self, _pool: Pool, job: Box<dyn FnOnce() + Send>) {

@@ -22,10 +22,11 @@ use axum::{
 use futures::{FutureExt, TryFutureExt};
 use hyper::service::{Service, service_fn};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
     service::TowerToHyperService,
 };
+use liveshard_runtime::Runtime;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -62,7 +63,7 @@ pub(crate) async fn serve_connections(
 ) {
     // This builds the service of each route once, instead of per request.
     let router = router.with_state(());
-    let tasks = TaskTracker::new();
+    let (runtime, tasks) = (&server.runtime, TaskTracker::new());
     let refusal_permits = Arc::new(Semaphore::new(server.options.max_refused_connections));
     while let Some((socket, _)) = shutdown
         .run_until_cancelled(Listener::accept(&mut listener))
@@ -91,10 +92,11 @@ pub(crate) async fn serve_connections(
                 false => Box::pin(serve_connection(connection, router)).await,
             }
         };
-        tasks.spawn(async move {
+        let task = tasks.track_future(async move {
             client.run_protocol(serve).await;
             drop(permit);
         });
+        runtime.spawn_task(task).detach();
     }
     drop(listener);
     tasks.close();
@@ -113,6 +115,16 @@ async fn acquire_connection_permit(server: &Server) -> Option<OwnedSemaphorePerm
                 .ok()
         }
         result => result.ok(),
+    }
+}
+
+/// Runs the streams of an HTTP/2 connection.
+#[derive(Clone)]
+struct StreamExecutor(Runtime);
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
+    fn execute(&self, future: F) {
+        self.0.spawn_task(future).detach();
     }
 }
 
@@ -183,7 +195,7 @@ async fn serve_connection(connection: Connection, router: Router) {
         }
     };
 
-    let mut builder = Builder::new(TokioExecutor::new());
+    let mut builder = Builder::new(StreamExecutor(server.runtime.clone()));
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -37,13 +37,11 @@ const QUOTA_BURST: Duration = Duration::from_millis(10);
 /// A process without it, such as a test, never counts as busy.
 static GATE: OnceLock<Gate> = OnceLock::new();
 
-/// Builds the foreground executor of a server, whose busy threads suspend bulk work.
-pub fn build_foreground_executor() -> io::Result<tokio::runtime::Runtime> {
-    let core_count = std::thread::available_parallelism()?.get();
+/// Returns the gate by which the busy threads of the foreground executor suspend bulk work.
+pub(super) fn install_gate(core_count: usize) -> io::Result<&'static Gate> {
     // Only a quota makes the two counts differ.
     let has_quota = core_count < sched_getaffinity(None)?.count() as usize;
-    let gate = GATE.get_or_init(|| Gate::new(has_quota.then_some(core_count)));
-    gate.build_executor(&mut tokio::runtime::Builder::new_multi_thread())
+    Ok(GATE.get_or_init(|| Gate::new(has_quota.then_some(core_count))))
 }
 
 /// Blocks until the calling thread may start a step of bulk work, and returns whether it waited.
@@ -128,7 +126,7 @@ impl ThreadState {
     }
 }
 
-struct Gate {
+pub(super) struct Gate {
     /// The parked foreground threads. It is a futex word.
     idle_thread_count: AtomicU32,
     waiter_count: AtomicU32,
@@ -137,7 +135,7 @@ struct Gate {
 }
 
 impl Gate {
-    fn new(quota_cpu_count: Option<usize>) -> Self {
+    pub fn new(quota_cpu_count: Option<usize>) -> Self {
         let create_bucket = |cpu_count| QuotaBucket {
             cpus: MAX_QUOTA_SHARE * cpu_count as f64,
             charged_cpu_time: read_cpu_time(ClockId::ProcessCPUTime),
@@ -150,28 +148,19 @@ impl Gate {
         }
     }
 
-    fn build_executor(
-        &'static self,
-        builder: &mut tokio::runtime::Builder,
-    ) -> io::Result<tokio::runtime::Runtime> {
-        builder
-            .on_thread_park(|| {
-                if self.idle_thread_count.fetch_add(1, SeqCst) == 0
-                    && self.waiter_count.load(SeqCst) > 0
-                {
-                    // A waiter that misses the wakeup continues at its deadline.
-                    let _ = futex::wake(
-                        &self.idle_thread_count,
-                        futex::Flags::PRIVATE,
-                        i32::MAX as u32,
-                    );
-                }
-            })
-            .on_thread_unpark(|| {
-                self.idle_thread_count.fetch_sub(1, SeqCst);
-            })
-            .enable_all()
-            .build()
+    /// Counts a foreground thread as idle until the result is dropped.
+    pub fn count_idle_thread(&self) -> impl Sized {
+        if self.idle_thread_count.fetch_add(1, SeqCst) == 0 && self.waiter_count.load(SeqCst) > 0 {
+            // A waiter that misses the wakeup continues at its deadline.
+            let _ = futex::wake(
+                &self.idle_thread_count,
+                futex::Flags::PRIVATE,
+                i32::MAX as u32,
+            );
+        }
+        scopeguard::guard((), |()| {
+            self.idle_thread_count.fetch_sub(1, SeqCst);
+        })
     }
 
     fn is_open(&self) -> bool {
@@ -231,18 +220,19 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+    use crate::ForegroundExecutor;
 
     #[test]
     fn bulk_work_waits_while_all_foreground_threads_are_busy_until_its_deadline() {
-        let gate = Box::leak(Box::new(Gate::new(None)));
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let executor = gate.build_executor(builder.worker_threads(2)).unwrap();
+        let gate: &Gate = Box::leak(Box::new(Gate::new(None)));
+        let executor = ForegroundExecutor::start_threads(2, gate).unwrap();
         let occupy_thread = || {
             let ((start_sender, start), (end_sender, end)) = (mpsc::channel(), mpsc::channel());
-            executor.spawn(async move {
+            let task = executor.spawn_future(async move {
                 start_sender.send(()).unwrap();
                 let _: Result<(), _> = end.recv();
             });
+            task.detach();
             start.recv().unwrap();
             end_sender
         };

@@ -6,6 +6,7 @@ mod bulk_scheduler;
 mod descriptors;
 mod disk;
 mod file;
+mod foreground;
 mod memory;
 mod network;
 mod pacer;
@@ -18,17 +19,17 @@ use std::{io, path::Path, sync::Arc};
 
 use rustix::process::{Resource, getrlimit};
 
+use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
 pub use self::{
-    bulk_cpu::build_foreground_executor, memory::set_allocator_purge, network::bind_listener,
+    foreground::ForegroundExecutor, memory::set_allocator_purge, network::bind_listener,
     pacer::DiskLimits,
 };
-use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
 use crate::{Failpoints, QuotaAwareDisk, Runtime};
 
 impl Runtime {
     /// Creates `data_directory` if necessary and locks it; fails with
-    /// [`io::ErrorKind::ResourceBusy`] if it is in use. The calling tokio runtime becomes
-    /// [`crate::Executor::Foreground`].
+    /// [`io::ErrorKind::ResourceBusy`] if it is in use. Without a [`ForegroundExecutor`], the calling
+    /// tokio runtime becomes [`crate::Executor::Foreground`].
     pub fn from_host(data_directory: &Path) -> io::Result<Self> {
         Self::from_host_with_limits(data_directory, DiskLimits::default())
     }

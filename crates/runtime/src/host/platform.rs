@@ -10,15 +10,16 @@ use std::{
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::{runtime::Handle, task::AbortHandle};
+use tokio::runtime::Handle;
 
 use super::{
     bulk_cpu::run_bulk_step,
+    foreground::ForegroundExecutor,
     memory::{read_available_memory_bytes, run_and_release_memory},
     shared_memory::SharedMemory,
     thread_pool::{ThreadPool, ThreadPriority},
 };
-use crate::{Executor, Platform, Pool, VolatileFile, task::Job};
+use crate::{Executor, Platform, Pool, TaskHandle, VolatileFile, task::Job};
 
 pub(super) struct HostPlatform {
     foreground_executor: Handle,
@@ -91,8 +92,8 @@ fn build_executor(
 }
 
 impl Platform for HostPlatform {
-    fn spawn_future(&self, executor: Executor, mut future: BoxFuture<'static, ()>) -> AbortHandle {
-        let executor = match executor {
+    fn spawn_future(&self, executor: Executor, mut future: BoxFuture<'static, ()>) -> TaskHandle {
+        let tokio_executor = match executor {
             Executor::Foreground => &self.foreground_executor,
             Executor::Control => &self.control_executor,
             Executor::Handshake => &self.handshake_executor,
@@ -107,7 +108,10 @@ impl Platform for HostPlatform {
         let future = AssertUnwindSafe(future)
             .catch_unwind()
             .unwrap_or_else(|_| std::process::abort());
-        executor.spawn(future).abort_handle()
+        match ForegroundExecutor::find_started().filter(|_| executor == Executor::Foreground) {
+            Some(executor) => TaskHandle::Foreground(executor.spawn_future(future)),
+            None => TaskHandle::Tokio(tokio_executor.spawn(future).abort_handle()),
+        }
     }
 
     fn submit_job(&self, pool: Pool, job: Job) {
