@@ -15,9 +15,10 @@ use crate::{
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// Heartbeats to peers that nothing waits for are spaced by this much per peer, within the bounds
-/// of `HEARTBEAT_INTERVAL` and `MAX_IDLE_INTERVAL`.
-const IDLE_INTERVAL_PER_PEER: Duration = Duration::from_millis(5);
+/// With more peers, heartbeats to those that nothing waits for are spaced by `IDLE_INTERVAL_PER_PEER`
+/// per peer, up to `MAX_IDLE_INTERVAL`. See `journal/decisions/wakeups.md`.
+const MAX_SMALL_PEER_COUNT: usize = 20;
+const IDLE_INTERVAL_PER_PEER: Duration = Duration::from_millis(15);
 /// Less than half of the window in which a node must hear a majority (G7).
 const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(600);
 /// A heartbeat's timeout elapses in steps. A pause of this process consumes only one step, so it
@@ -105,7 +106,10 @@ pub(crate) async fn monitor_peer(shared: &Arc<Shared>, peer: &Arc<Peer>) {
 /// All peers are checked at the same ticks, so the thread wakes once per `HEARTBEAT_INTERVAL`.
 async fn wait_until_heartbeat_due(shared: &Shared, peer: &Peer, connection: &OutboundConnection) {
     let tick_ms = HEARTBEAT_INTERVAL.as_millis() as u64;
-    let idle_interval = IDLE_INTERVAL_PER_PEER * shared.get_peer_count().max(1) as u32;
+    let idle_interval = match shared.get_peer_count() {
+        ..=MAX_SMALL_PEER_COUNT => HEARTBEAT_INTERVAL,
+        peer_count => IDLE_INTERVAL_PER_PEER * peer_count as u32,
+    };
     let idle_tick_count =
         (idle_interval.min(MAX_IDLE_INTERVAL).as_millis() as u64).div_ceil(tick_ms);
     for _ in 0..idle_tick_count {
