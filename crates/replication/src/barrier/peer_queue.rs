@@ -16,6 +16,10 @@ const MAX_IN_FLIGHT_COUNT: usize = 64;
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
 /// The first request on a connection also waits for the handshakes of TCP, TLS and the transport.
 const SILENCE_ROUND_TRIP_COUNT: u32 = 5;
+/// The number of responses over which a peer's latency is averaged.
+const WINDOW_RESPONSE_COUNT: u32 = 8;
+/// A peer that is not asked yields no latencies, so its mean decays until a read tries it again.
+const LATENCY_HALF_LIFE: Duration = Duration::from_secs(4);
 
 /// Each request that a read needs holds a clone. Dropping the last one wakes the reader, once.
 pub(super) type Latch = Arc<oneshot::Sender<Infallible>>;
@@ -30,6 +34,8 @@ pub(super) struct PeerQueue {
     in_flight: VecDeque<InFlightRequest>,
     /// Set by the first request after a response or after `take_response_timeout`.
     silence_start_time: Option<Instant>,
+    /// The mean latency of the responses, and the time of the last one.
+    latency: Option<(Duration, Instant)>,
 }
 
 pub(super) struct OutgoingRequest {
@@ -40,8 +46,7 @@ pub(super) struct OutgoingRequest {
 
 struct InFlightRequest {
     ticket: Ticket,
-    pipeline_time: Instant,
-    overdue_time: Instant,
+    send_time: Instant,
     latches: Vec<Latch>,
 }
 
@@ -62,7 +67,16 @@ impl PeerQueue {
     pub fn is_overdue(&self, now: Instant) -> bool {
         self.in_flight
             .front()
-            .is_some_and(|request| now >= request.overdue_time)
+            .is_some_and(|request| now >= request.send_time + MIN_RETRY_DELAY)
+    }
+
+    /// Zero for a peer that has never answered.
+    pub fn estimate_latency(&self, now: Instant) -> Duration {
+        self.latency
+            .map_or(Duration::ZERO, |(mean, response_time)| {
+                let half_life_count = (now - response_time).as_secs() / LATENCY_HALF_LIFE.as_secs();
+                mean / (1 << half_life_count.min(31))
+            })
     }
 
     pub fn take_response_timeout(
@@ -82,7 +96,7 @@ impl PeerQueue {
         let is_busy = self
             .in_flight
             .back()
-            .is_some_and(|request| now < request.pipeline_time);
+            .is_some_and(|request| now < request.send_time + PIPELINE_INTERVAL);
         if is_busy || self.queries.is_empty() {
             return None;
         }
@@ -91,8 +105,7 @@ impl PeerQueue {
         }
         self.in_flight.push_back(InFlightRequest {
             ticket,
-            pipeline_time: now + PIPELINE_INTERVAL,
-            overdue_time: now + MIN_RETRY_DELAY,
+            send_time: now,
             latches: std::mem::take(&mut self.latches),
         });
         self.last_ticket = ticket;
@@ -106,13 +119,18 @@ impl PeerQueue {
     }
 
     /// Returns the latches of the request with `ticket` and of earlier, lost requests.
-    pub fn take_latches(&mut self, ticket: Ticket) -> Vec<Latch> {
+    pub fn take_latches(&mut self, ticket: Ticket, now: Instant) -> Vec<Latch> {
         self.silence_start_time = None;
         let mut latches = Vec::new();
         while let Some(mut request) = self
             .in_flight
             .pop_front_if(|request| request.ticket <= ticket)
         {
+            if request.ticket == ticket {
+                let sum = self.estimate_latency(now) * (WINDOW_RESPONSE_COUNT - 1);
+                let mean = (sum + (now - request.send_time)) / WINDOW_RESPONSE_COUNT;
+                self.latency = Some((mean, now));
+            }
             request.latches.append(&mut latches);
             latches = request.latches;
         }

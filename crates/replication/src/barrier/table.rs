@@ -33,6 +33,8 @@ pub(super) struct Read {
 /// many reads then ask the leaders, which bounds the share of such round trips.
 const SUBSTITUTION_BACKOFF_READ_COUNT: u32 = 32;
 const MAX_BACKOFF_READ_COUNT: u32 = 4096;
+/// A smaller difference between the latencies of two voters is noise.
+const MIN_SAVED_LATENCY: Duration = Duration::from_millis(2);
 
 const PENDING: Result<u64, BarrierError> = Err(BarrierError::Timeout);
 
@@ -191,7 +193,8 @@ impl Table {
             let position = slot
                 .routes
                 .iter()
-                .position(|route| route.is_sufficient && peers[route.peer_index].has_latch(latch));
+                .position(|route| route.is_sufficient && peers[route.peer_index].has_latch(latch))
+                .or_else(|| find_fast_route(peers, slot, now));
             read.has_substituted_leader |= position > Some(0);
             attempt.ask_member(peers, slot, position.unwrap_or(0), Some(latch));
         }
@@ -228,11 +231,22 @@ impl Table {
     ) -> (Vec<Latch>, Option<OutgoingRequest>) {
         let peer = &mut self.peers[self.peer_indexes[&node_id]];
         self.last_ticket += 1;
+        let now = Instant::now();
         (
-            peer.take_latches(ticket),
-            peer.take_request(self.last_ticket, Instant::now()),
+            peer.take_latches(ticket, now),
+            peer.take_request(self.last_ticket, now),
         )
     }
+}
+
+/// Returns a member that suffices for a quorum, and answers much sooner than the first one.
+fn find_fast_route(peers: &[PeerQueue], slot: &Slot, now: Instant) -> Option<usize> {
+    let first_latency = peers[slot.routes.first()?.peer_index].estimate_latency(now);
+    let max_latency = first_latency.checked_sub(MIN_SAVED_LATENCY)? * 2 / 3;
+    slot.routes.iter().position(|route| {
+        let peer = &peers[route.peer_index];
+        route.is_sufficient && !peer.is_overdue(now) && peer.estimate_latency(now) < max_latency
+    })
 }
 
 /// The working memory of one `queue_queries` call, kept to avoid allocations under the lock.
@@ -316,6 +330,7 @@ impl Attempt {
                 .into_iter()
                 .chain([slot.quorum.get_member()]),
         );
+        let fast_position = find_fast_route(peers, slot, now);
         loop {
             let (position, choice) = slot
                 .routes
@@ -326,7 +341,13 @@ impl Attempt {
                     let peer = &peers[route.peer_index];
                     let answer = slot.quorum.list_observations()[*position].answer;
                     let has_refused = answer.term > slot.quorum.get_state().term;
-                    (has_refused, peer.is_overdue(now), !peer.has_latch(latch))
+                    let is_slow = fast_position.is_some_and(|fast| fast != *position);
+                    (
+                        has_refused,
+                        peer.is_overdue(now),
+                        !peer.has_latch(latch),
+                        is_slow,
+                    )
                 })
                 .expect("all voters form a quorum");
             self.asked_members.push(choice.member);

@@ -223,3 +223,37 @@ fn a_barrier_asks_one_peer_unless_that_peer_has_a_later_write() {
     idle_durations.sort();
     assert_eq!(idle_durations, [2, 4]);
 }
+
+#[test]
+fn a_barrier_avoids_a_slow_voter_and_tries_it_again_later() {
+    // Node 0 leads. Round trips of 4 ms are too short for a retry.
+    for (reader_index, voter_indexes) in [(0, [1, 2]), (0, [2, 1]), (1, [0, 2])] {
+        run_cluster_test(3, 3, async |cluster| {
+            let (network, reader) = (
+                cluster.simulation.get_network(),
+                &cluster.nodes[reader_index],
+            );
+            cluster.append_value(0, 7).await.unwrap();
+            for slow_index in voter_indexes {
+                for index in voter_indexes {
+                    let latency_ms = if index == slow_index { 2 } else { 0 };
+                    let voter = &cluster.nodes[index];
+                    network.set_link_latency_ms(reader, voter, latency_ms..=latency_ms);
+                    network.set_link_latency_ms(voter, reader, latency_ms..=latency_ms);
+                }
+                let mut slow_read_count = 0;
+                for read_index in 0..300 {
+                    sleep(Duration::from_millis(50)).await;
+                    let start_time = Instant::now();
+                    assert_eq!(cluster.read_values(reader_index).await, Ok(vec![7]));
+                    let is_slow = start_time.elapsed() >= Duration::from_millis(4);
+                    slow_read_count += usize::from(read_index >= 200 && is_slow);
+                }
+                assert!(
+                    slow_read_count <= 10,
+                    "{slow_read_count} with node {slow_index}"
+                );
+            }
+        });
+    }
+}
