@@ -27,6 +27,9 @@ use crate::{
 /// 0.95 is twice the standard error of `QUERY_COUNT` queries.
 const MIN_RECALL: f32 = 0.965;
 const MIN_RECALL_AFTER_DECREASE: f32 = 0.972;
+/// Later rounds may supply at most this much of that recall. Otherwise the lowest budget would pass, since
+/// it sends most queries to the second round, which costs far more.
+const MAX_LATER_ROUND_GAIN: f32 = 0.02;
 const QUERY_COUNT: usize = 256;
 /// Fewer sampled queries do not determine a budget.
 const MIN_QUERY_COUNT: usize = 64;
@@ -151,7 +154,7 @@ impl Calibration {
                 false => 1,
             };
             result = self
-                .calibrate_budgets(manager, collection, vector_name, concurrency)
+                .calibrate_budgets(manager, collection, vector_name, is_due, concurrency)
                 .await;
             if result.is_ok() {
                 let interval = MIN_INTERVAL.max(IDLE_FACTOR * start_time.elapsed());
@@ -225,11 +228,13 @@ impl Calibration {
     }
 
     /// Sets `pending_budgets`, and stores the lowest recall of a kind of query at the budget in effect.
+    /// Unless `is_due`, stored vectors keep their budget.
     async fn calibrate_budgets(
         &mut self,
         manager: &CodebookManager,
         collection: &Arc<Collection>,
         vector_name: &VectorName,
+        is_due: bool,
         concurrency: usize,
     ) -> CollectionResult<()> {
         let codebook = collection.codebooks[vector_name];
@@ -260,9 +265,10 @@ impl Calibration {
             MIN_LIST_COUNT,
             codebook.trained_vector_count.min(1 << 24) as u32,
         );
-        let (stored_count, _) = stored_benchmark
-            .find_list_count(start_count, list_counts)
-            .await?;
+        let stored_count = match first_count {
+            Some(_) if !is_due => start_count,
+            _ => (stored_benchmark.find_list_count(start_count, list_counts)).await?,
+        };
         self.stored_list_counts = Some((first_count.unwrap_or(stored_count), stored_count));
 
         let mut list_counts = UNSAMPLED_FACTORS.map(|factor| factor * stored_count);
@@ -278,18 +284,16 @@ impl Calibration {
             let mut benchmark = create_benchmark(queries.make_contiguous(), 0);
             let start_count = published.map_or(list_counts[index], |old| old.list_counts[index]);
             let range = (stored_count, MAX_SAMPLED_FACTOR * stored_count);
-            let mut recall;
-            (list_counts[index], recall) = benchmark.find_list_count(start_count, range).await?;
-            if published.is_some() && start_count != list_counts[index] {
-                recall = benchmark.measure_recall(start_count).await?;
-            }
+            list_counts[index] = benchmark.find_list_count(start_count, range).await?;
+            let list_count = published.map_or(list_counts[index], |_| start_count);
+            let recall = (benchmark.measure_recall(list_count, ProbeRound::All)).await?;
             sampled_recall = Some(recall.min(sampled_recall.unwrap_or(1.0)));
         }
         let recall = match sampled_recall {
             Some(recall) => recall,
             None => {
                 let list_count = published.map_or(list_counts[0], |old| old.list_counts[0]);
-                stored_benchmark.measure_recall(list_count).await?
+                (stored_benchmark.measure_recall(list_count, ProbeRound::All)).await?
             }
         };
         store_recall(manager, collection, vector_name, recall);
@@ -312,17 +316,17 @@ struct Benchmark<'a> {
 }
 
 impl Benchmark<'_> {
-    /// Returns a sufficient list count from `min_count` to `max_count`, or else the best one, and its recall.
+    /// Returns a sufficient list count from `min_count` to `max_count`, or else the best one.
     async fn find_list_count(
         &mut self,
         start_count: u32,
         (min_count, max_count): (u32, u32),
-    ) -> CollectionResult<(u32, f32)> {
+    ) -> CollectionResult<u32> {
         let mut count = start_count.min(max_count).max(min_count);
-        let mut recall = self.measure_recall(count).await?;
+        let mut recall = self.measure_limited_recall(count).await?;
         while recall >= MIN_RECALL_AFTER_DECREASE && count > min_count {
             let lower_count = min_count.max((count as f32 / STEP_FACTOR) as u32);
-            let lower_recall = self.measure_recall(lower_count).await?;
+            let lower_recall = self.measure_limited_recall(lower_count).await?;
             if lower_recall < MIN_RECALL_AFTER_DECREASE {
                 break;
             }
@@ -337,15 +341,32 @@ impl Benchmark<'_> {
                 STEP_FACTOR
             };
             count = max_count.min((count as f32 * factor) as u32);
-            recall = self.measure_recall(count).await?;
+            recall = self.measure_limited_recall(count).await?;
             if recall > best.1 {
                 best = (count, recall);
             }
         }
-        Ok(best)
+        Ok(best.0)
     }
 
-    async fn measure_recall(&mut self, list_count: u32) -> CollectionResult<f32> {
+    /// Returns the recall with at most `MAX_LATER_ROUND_GAIN`. It may be too high if it is below `MIN_RECALL`.
+    async fn measure_limited_recall(&mut self, list_count: u32) -> CollectionResult<f32> {
+        let first_recall = self.measure_recall(list_count, ProbeRound::First).await?;
+        let max_recall = first_recall + MAX_LATER_ROUND_GAIN;
+        if max_recall < MIN_RECALL {
+            return Ok(max_recall);
+        }
+        if first_recall >= MIN_RECALL_AFTER_DECREASE {
+            return Ok(first_recall);
+        }
+        Ok(max_recall.min(self.measure_recall(list_count, ProbeRound::All).await?))
+    }
+
+    async fn measure_recall(
+        &mut self,
+        list_count: u32,
+        round: ProbeRound,
+    ) -> CollectionResult<f32> {
         let create_effort =
             |list_count, round| SearchEffort::Budgeted(100, ProbeBudget { list_count, round });
         if list_count > 2 * self.reference_count {
@@ -353,7 +374,7 @@ impl Benchmark<'_> {
             self.thresholds = self.probe.find_thresholds(self.queries, effort).await?;
             self.reference_count = list_count;
         }
-        let effort = create_effort(list_count, ProbeRound::All);
+        let effort = create_effort(list_count, round);
         (self.probe)
             .measure_recall(self.queries, &self.thresholds, effort)
             .await

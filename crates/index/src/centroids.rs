@@ -88,6 +88,16 @@ impl Centroids {
         sort_by_keys(lists, &Vec::from_iter(keys))
     }
 
+    pub fn score_lists(
+        &self,
+        query: &Query,
+        lists: impl Iterator<Item = ListId>,
+    ) -> Vec<ScoredList> {
+        let mut lists = Vec::from_iter(lists.map(|list| ScoredList { list, score: 0.0 }));
+        self.compute_scores(query, &mut lists);
+        lists
+    }
+
     /// Sets the exact score of each element of `lists`.
     pub fn compute_scores(&self, query: &Query, lists: &mut [ScoredList]) {
         let indexes = lists.iter().map(|scored| scored.list as usize);
@@ -259,11 +269,7 @@ impl CentroidTable {
 
     /// Returns all groups in the order of their lists, with exact scores.
     pub fn score_groups(&self, query: &Query) -> Vec<ScoredList> {
-        let mut groups: Vec<_> = (0..self.groups.vectors.len() as ListId)
-            .map(|list| ScoredList { list, score: 0.0 })
-            .collect();
-        self.groups.compute_scores(query, &mut groups);
-        groups
+        (self.groups).score_lists(query, 0..self.groups.vectors.len() as ListId)
     }
 
     #[inline]

@@ -225,6 +225,20 @@ impl Query {
             / (centroid_length + 1e-3)
     }
 
+    /// The inverse of `to_centroid_rank`.
+    #[inline(always)]
+    pub fn to_centroid_score(&self, rank: f32, centroid_length: f32) -> f32 {
+        if self.has_similar_lengths {
+            return rank * centroid_length + self.zero_score;
+        }
+        if !self.is_angular {
+            return rank;
+        }
+        let length_gap = 1.0 - centroid_length;
+        rank * (centroid_length + 1e-3)
+            - 0.5 * (length_gap * length_gap - self.tail_length * self.tail_length)
+    }
+
     /// No vector has a higher score, although its estimate may.
     pub fn get_max_score(&self) -> f32 {
         if self.is_dot { f32::INFINITY } else { 0.0 }

@@ -14,6 +14,9 @@ use crate::{
 /// are sorted instead.
 const SPARSE_ROW_RATIO: usize = 2048;
 
+/// So are this many, which take a microsecond to sort, if they are fewer than a quarter of the bitset's words.
+const SHORT_LIST_LEN: usize = 256;
+
 /// A `CompiledFilter` bound to the indexes of one shard.
 pub struct BoundFilter<'a> {
     pub(crate) expression: Expression<RowTest<'a>>,
@@ -149,7 +152,8 @@ impl<'a> BoundFilter<'a> {
 
     /// `rows` may be unordered and have duplicates.
     fn convert_rows(&self, mut rows: Vec<Row>) -> PossibleRows {
-        if rows.len() > self.live_rows.len() / SPARSE_ROW_RATIO {
+        let row_count = self.live_rows.len();
+        if rows.len() > (row_count / SPARSE_ROW_RATIO).max(SHORT_LIST_LEN.min(row_count / 256)) {
             let mut bitset = Bitset::with_capacity_for(self.live_rows);
             bitset.insert_rows(&rows);
             return PossibleRows::Flat(bitset);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use itertools::Itertools;
 use liveshard_index::{
     AbandonReason, AllowedRows, Candidate, CandidateRequest, FilteredRows, LazyFilter,
-    ScoreEstimate, SearchScope, ShardPostings, try_find_candidates,
+    ScoreEstimate, SearchScope, ShardPostings, count_planned_lists, try_find_candidates,
 };
 use liveshard_model::SearchEffort;
 use liveshard_payload_index::{PossibleRows, ROW_TEST_COST_NS};
@@ -40,8 +40,11 @@ const EXACT_TEST_COST_NS: f64 = 30.0;
 const BITSET_TEST_COST_NS: f64 = 0.8;
 const REJECTED_CODE_COST_NS: f64 = 6.0;
 /// The approximate costs of applying a filter to the columns of one shard, and of one list in it.
-const SHARD_COLUMN_COST_NS: f64 = 3_000.0;
+const SHARD_COLUMN_COST_NS: f64 = 4_500.0;
 const RUN_COLUMN_COST_NS: f64 = 12.0;
+/// From this mean length, a bitset is tested one run at a time, at the second cost per run.
+const MIN_LONG_RUN_LEN: f64 = 8.0;
+const RUN_BITSET_COST_NS: f64 = 25.0;
 
 /// How a search applies its filter. The choice depends only on the points, like the result.
 #[derive(Clone, Copy, PartialEq)]
@@ -188,10 +191,11 @@ fn choose_filter_method(
         (false, false) => {}
     }
     let (mut unindexed_count, mut run_count, mut is_changing_codebook) = (0, 0, false);
+    let mut list_count = 1;
     for (_, column) in iterate_columns(selection, request) {
         unindexed_count += column.get_unindexed_rows().len();
         if let Some(group) = column.get_posting_groups().first() {
-            let list_count = group.get_codebook().get_codebook().get_list_count();
+            list_count = group.get_codebook().get_codebook().get_list_count();
             run_count += list_count.min(2 * group.get_rows().len());
         }
         is_changing_codebook |= column.get_posting_groups().len() > 1;
@@ -199,18 +203,31 @@ fn choose_filter_method(
     let unindexed_cost_ns = (unindexed_count * ROW_TEST_COST_NS) as f64;
     let lazy_cost_ns = estimate_lazy_cost_ns(selection, limit) + unindexed_cost_ns;
     let (row_count, selectivity) = (selection.row_count as f64, selection.get_selectivity());
-    let entry_count = (VISITED_ENTRY_COUNT
-        * estimate_relative_work(request.effort, limit)
-        * (row_count / REFERENCE_ROW_COUNT).powf(0.25)
-        / selectivity.cbrt())
-    .min(2.0 * row_count);
+    let entry_count = match request.effort {
+        SearchEffort::Budgeted(percent, budget) => {
+            let base_count = budget.list_count as f32 * percent as f32 / 100.0;
+            let depth = request.scope.map_or(limit, |scope| scope.limit);
+            let probe_count = count_planned_lists(base_count, depth, selectivity as f32);
+            2.0 * row_count * probe_count as f64 / list_count as f64
+        }
+        _ => {
+            VISITED_ENTRY_COUNT
+                * estimate_relative_work(request.effort, limit)
+                * (row_count / REFERENCE_ROW_COUNT).powf(0.25)
+                / selectivity.cbrt()
+        }
+    };
+    let entry_count = entry_count.min(2.0 * row_count);
+    let run_len = 2.0 * row_count / run_count as f64;
     let column_cost_ns = entry_count * estimate.undecided_count / row_count * EXACT_TEST_COST_NS
-        + entry_count * run_count as f64 / (2.0 * row_count) * RUN_COLUMN_COST_NS
+        + entry_count / run_len * RUN_COLUMN_COST_NS
         + selection.views.len() as f64 * SHARD_COLUMN_COST_NS
         + selection.binding_cost_ns
         + unindexed_cost_ns;
     // With few matches, a search scans all of them instead of probing.
-    let bitset_cost_ns = (entry_count * BITSET_TEST_COST_NS).min(estimate.possible_count);
+    let run_cost_ns = f64::from(run_len >= MIN_LONG_RUN_LEN) * RUN_BITSET_COST_NS;
+    let bitset_cost_ns = (entry_count * (BITSET_TEST_COST_NS + run_cost_ns / run_len))
+        .min(estimate.possible_count * CODE_COST_NS);
     let rejection_cost_ns = entry_count * (1.0 - selectivity) * REJECTED_CODE_COST_NS;
     // The index would list the matches of an estimate this low, however many they are.
     let min_match_count = limit * CANDIDATES_PER_RESULT + selection.views.len();

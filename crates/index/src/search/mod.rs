@@ -3,6 +3,7 @@
 mod allowed_rows;
 mod centroid_range;
 mod effort;
+mod list_ranking;
 mod neighborhood;
 mod plan;
 mod pool;
@@ -24,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Codebook, PartitionedPostings, PostingBuffer, PostingSegment, compute_score};
 pub use allowed_rows::{AllowedRows, FilteredRows};
 pub use effort::Effort;
-use plan::ListRanking;
+use list_ranking::ListRanking;
 pub use plan::ProbePlan;
 use pool::Pool;
 use probe::{ProbeOutcome, Prober};
@@ -290,7 +291,7 @@ pub fn search_postings(
     };
     let scan_all_codes = || {
         let mut scanner = create_hard_scanner();
-        scanner.scan_allowed_rows();
+        scanner.scan_allowed_rows(plan.released_lists.is_some());
         Ok(scanner.select_candidates())
     };
     let mut ranking = ListRanking::new(codebook, &query, &plan);

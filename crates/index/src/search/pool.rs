@@ -143,7 +143,7 @@ impl<'a> Pool<'a> {
         let depth_ratio = sample_count as f32 / (row_share * merged_limit);
         Self {
             sources,
-            estimates: Vec::with_capacity(1024),
+            estimates: Vec::with_capacity(8 * sample_count.min(128)),
             effort,
             is_refined: false,
             sample_lead: MAX_LEAD,
@@ -161,7 +161,10 @@ impl<'a> Pool<'a> {
             is_distant: false,
             pruned_len: 0,
             surplus_rows: FxHashSet::default(),
-            indexes: FxHashMap::with_capacity_and_hasher(448, Default::default()),
+            indexes: FxHashMap::with_capacity_and_hasher(
+                4 * sample_count.min(112),
+                Default::default(),
+            ),
         }
     }
 

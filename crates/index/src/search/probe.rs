@@ -7,8 +7,8 @@ use liveshard_model::SearchEffort;
 
 use super::AbandonReason;
 use super::centroid_range::CentroidRange;
+use super::list_ranking::ListRanking;
 use super::neighborhood::Neighborhood;
-use super::plan::ListRanking;
 use super::released::ReleasedRanking;
 use super::runs::RunReader;
 use super::scanner::Scanner;
@@ -298,14 +298,20 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// Does nothing if `list` already has a probe.
     fn scan_list(&mut self, list: ScoredList) {
         if self.scanner.probe_table.add_probe(list) {
-            self.run_reader.scan_lists(self.scanner, &[list.list]);
+            self.run_reader.queue_lists(self.scanner, &[list.list]);
+            self.scanner.scan_queued_entries();
             self.scanner.pool.prune_estimates();
         }
     }
 
     fn scan_probes(&mut self, probe_count: usize) {
+        self.queue_probes(probe_count);
+        self.scanner.scan_queued_entries();
+    }
+
+    fn queue_probes(&mut self, probe_count: usize) {
         let lists = self.add_probes(probe_count);
-        self.run_reader.scan_lists(self.scanner, &lists);
+        self.run_reader.queue_lists(self.scanner, &lists);
     }
 
     /// Returns false if the pool is oversized, or if scanning all matches is cheaper than continuing.
@@ -429,24 +435,20 @@ impl<'a, 'b> Prober<'a, 'b> {
         }
         // The query's own list may already have a probe.
         while let missing_count @ 1.. = probe_count.saturating_sub(probe_table.probes.len()) {
-            let create_ranker = || ListRanker::new(&codebook.table, query);
-            let mut lists = match &mut self.released_ranking {
-                Some(ranking) => ranking.take_lists(create_ranker, probe_count, missing_count),
-                None => self.ranking.get_prefix(self.ranked_count + missing_count)
-                    [self.ranked_count..]
-                    .to_vec(),
-            };
-            assert!(!lists.is_empty(), "{probe_count} probes exceed the lists");
-            self.ranked_count += lists.len();
-            if self.released_ranking.is_none() && !self.ranking.has_scores() {
-                // A filter leaves most lists empty, and those need no score.
-                if self.is_planned {
-                    let lists = lists.iter().map(|scored| scored.list);
-                    added_lists.extend(probe_table.add_unscored_probes(lists));
+            let lists = if let Some(ranking) = &mut self.released_ranking {
+                let create_ranker = || ListRanker::new(&codebook.table, query);
+                ranking.take_lists(create_ranker, probe_count, missing_count)
+            } else {
+                let (lists, bounds) = self.ranking.get_prefix(self.ranked_count + missing_count);
+                let start = std::mem::replace(&mut self.ranked_count, lists.len());
+                if self.is_planned && start < lists.len() {
+                    let (lists, bounds) = (&lists[start..], &bounds[start..]);
+                    probe_table.add_unscored_probes(lists, bounds, &mut added_lists);
                     continue;
                 }
-                codebook.table.lists.compute_scores(query, &mut lists);
-            }
+                (codebook.table.lists).score_lists(query, lists[start..].iter().copied())
+            };
+            assert!(!lists.is_empty(), "{probe_count} probes exceed the lists");
             probe_table.prefetch_lists(&lists);
             self.centroid_range.add_lists(&lists);
             for list in lists {

@@ -70,11 +70,6 @@ impl ProbeIndexes {
         &self.inserted_lists[start..]
     }
 
-    /// In the order of their indexes.
-    pub fn get_lists(&self) -> &[ListId] {
-        &self.inserted_lists
-    }
-
     /// Inserts the lists below `list_count`. Requires that none was inserted.
     pub fn insert_first_lists(&mut self, list_count: usize) {
         self.inserted_lists.extend(0..list_count as ListId);

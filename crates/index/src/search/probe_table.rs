@@ -58,10 +58,10 @@ pub struct ProbeTable<'a> {
     pub probes: Vec<Probe>,
     /// For each list, its index in `probes`.
     pub probe_indexes: ProbeIndexes,
-    /// For each probe, whether its score is only an upper bound from the centroid's sign code.
+    /// For each probe, whether its score is only an upper bound, from its tier or from the centroid's sign code.
     estimate_flags: Vec<bool>,
-    /// The probes from this index may be from `add_unscored_probes`.
-    first_unscored_index: usize,
+    /// The list, the index and the rank bound of each probe that awaits `score_new_probes`.
+    unscored_probes: Vec<(ListId, u32, f32)>,
     /// Empty unless scores are estimated.
     groups: Vec<GroupProbe>,
     rounding_variance: f32,
@@ -76,7 +76,7 @@ impl<'a> ProbeTable<'a> {
             probes: Vec::with_capacity(256),
             probe_indexes: ProbeIndexes::new(codebook.get_list_count()),
             estimate_flags: Vec::with_capacity(256),
-            first_unscored_index: usize::MAX,
+            unscored_probes: Vec::new(),
             groups: Vec::new(),
             rounding_variance: query.get_rounding_variance(),
         }
@@ -98,15 +98,14 @@ impl<'a> ProbeTable<'a> {
         self.adapt_to_entry(self.get_probe(entry.get_list(self.layout)), entry)
     }
 
-    /// Like `get_entry_probe`, but scores the lists that have no probe. It adds none for them, since
-    /// later rounds would then omit them. Existing probes of `entries` must be exact.
+    /// Like `get_entry_probe`, but scores the lists that have no exact probe. It adds none for them, since
+    /// later rounds would then omit them.
     pub fn list_entry_probes(&self, entries: &[EntryTrailer]) -> Vec<Probe> {
         let centroids = &self.codebook.table.lists;
-        let mut missing_lists: Vec<_> = (entries.iter().map(|entry| entry.get_list(self.layout)))
-            .filter(|&list| self.find_probe_index(list).is_none())
-            .map(|list| ScoredList { list, score: 0.0 })
-            .collect();
-        centroids.compute_scores(self.query, &mut missing_lists);
+        let lists = (entries.iter().map(|entry| entry.get_list(self.layout))).filter(|&list| {
+            (self.find_probe_index(list)).is_none_or(|index| self.estimate_flags[index as usize])
+        });
+        let missing_lists = centroids.score_lists(self.query, lists);
         let mut missing_lists = missing_lists.iter().peekable();
         let find_probe = |&entry: &EntryTrailer| {
             let list = entry.get_list(self.layout);
@@ -174,30 +173,44 @@ impl<'a> ProbeTable<'a> {
         is_new
     }
 
-    /// Adds a probe for each of `lists` that has none, and returns those lists. Their entries must not
-    /// be scanned before `score_new_probes`.
+    /// Adds a probe for each of `lists` that has none, and appends those lists to `added_lists`. Their
+    /// entries must not be scanned before `score_new_probes`.
     pub fn add_unscored_probes(
         &mut self,
-        lists: impl ExactSizeIterator<Item = ListId>,
-    ) -> &[ListId] {
-        self.first_unscored_index = self.first_unscored_index.min(self.probes.len());
-        let new_lists = self.probe_indexes.insert_lists(lists);
-        let probe_count = self.probes.len() + new_lists.len();
-        self.probes.resize(probe_count, Probe::default());
-        self.estimate_flags.resize(probe_count, true);
-        new_lists
+        lists: &[ListId],
+        rank_bounds: &[f32],
+        added_lists: &mut Vec<ListId>,
+    ) {
+        (lists.iter()).for_each(|&list| self.probe_indexes.prefetch_index(list));
+        let mut probe_index = self.probes.len() as u32;
+        self.unscored_probes.reserve(lists.len());
+        for (&list, &rank_bound) in lists.iter().zip(rank_bounds) {
+            if self.probe_indexes.insert_list(list) {
+                self.unscored_probes.push((list, probe_index, rank_bound));
+                added_lists.push(list);
+                probe_index += 1;
+            }
+        }
+        self.probes.resize(probe_index as usize, Probe::default());
+        self.estimate_flags.resize(probe_index as usize, true);
     }
 
-    /// Scores the probes from `add_unscored_probes` whose indexes pass `has_entries`. The others never
-    /// get a score.
+    /// Gives a score or its upper bound to each probe from `add_unscored_probes` whose index passes
+    /// `has_entries`. A filter leaves most lists empty, and those never need one.
     pub fn score_new_probes(&mut self, has_entries: impl Fn(usize) -> bool) {
-        let first_index = std::mem::replace(&mut self.first_unscored_index, usize::MAX);
-        let mut indexes = Vec::from_iter(first_index..self.probes.len());
-        retain_branchless(&mut indexes, has_entries);
-        if !indexes.is_empty() {
-            let all_lists = self.probe_indexes.get_lists();
-            let lists = Vec::from_iter(indexes.into_iter().map(|index| all_lists[index]));
-            self.score_exactly(lists.into_iter());
+        if self.unscored_probes.is_empty() {
+            return;
+        }
+        let mut probes = std::mem::take(&mut self.unscored_probes);
+        retain_branchless(&mut probes, |(_, index, _)| has_entries(index as usize));
+        let lengths = &self.codebook.table.lists.lengths;
+        (probes.iter()).for_each(|&(list, ..)| prefetch_address(&lengths[list as usize]));
+        let unbounded_probes = probes.iter().filter(|probe| !probe.2.is_finite());
+        self.score_exactly(unbounded_probes.map(|&(list, ..)| list));
+        for &(list, index, rank_bound) in probes.iter().filter(|probe| probe.2.is_finite()) {
+            let length = &lengths[list as usize];
+            let score = self.query.to_centroid_score(rank_bound, *length);
+            self.probes[index as usize] = self.create_probe(score, length, 0.0);
         }
     }
 

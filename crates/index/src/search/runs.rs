@@ -88,8 +88,8 @@ impl RunReader {
             .count()
     }
 
-    /// Scans `lists`, the newest probes of `scanner`, in all postings.
-    pub fn scan_lists(&mut self, scanner: &mut Scanner, lists: &[ListId]) {
+    /// Queues the allowed entries of `lists`, the newest probes of `scanner`.
+    pub fn queue_lists(&mut self, scanner: &mut Scanner, lists: &[ListId]) {
         let (sources, probe_count) = (scanner.sources, scanner.probe_table.probes.len());
         self.entry_counts.resize(probe_count, 0);
         let prefetch_source = |source_index: usize| {
@@ -134,7 +134,6 @@ impl RunReader {
             }
         }
         (scanner.probe_table).score_new_probes(|probe_index| self.entry_counts[probe_index] > 0);
-        scanner.scan_queued_entries();
     }
 
     /// Appends the runs of `lists` in one segment, iterating over whichever are fewer.

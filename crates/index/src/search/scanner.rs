@@ -19,7 +19,9 @@ use crate::space::Query;
 /// The queue is scanned at this length, and at the end of each round. Up to this length, the result
 /// does not depend on the order of the entries, which differs between replicas.
 const MAX_QUEUE_LEN: usize = 1 << 18;
-const QUEUE_CAPACITY: usize = 8192;
+const QUEUE_CAPACITY: usize = 4096;
+/// Up to this many matches per group of lists, exact centroid scores cost less than estimates.
+const MAX_SCORED_MATCHES_PER_GROUP: usize = 3;
 /// Estimates are computed after this many codes, while the next codes arrive from memory.
 const CHUNK_LEN: usize = 32;
 
@@ -32,6 +34,8 @@ pub struct Scanner<'a> {
     pub filter_rejection_count: usize,
     pub pool: Pool<'a>,
     pub probe_table: ProbeTable<'a>,
+    /// Whether the lists of queued entries may lack probes, and get exact ones.
+    scores_on_demand: bool,
     queued_entries: RecordBatch<'a>,
     /// The queue index at which the entries of each source start, with the source index.
     queued_sources: Vec<(usize, u32)>,
@@ -99,6 +103,7 @@ impl<'a> Scanner<'a> {
             filter_rejection_count: 0,
             pool,
             probe_table: ProbeTable::new(codebook, query),
+            scores_on_demand: false,
             queued_entries: RecordBatch::new(
                 codebook.get_layout().get_entry_bytes(),
                 QUEUE_CAPACITY,
@@ -138,10 +143,17 @@ impl<'a> Scanner<'a> {
         &mut self.queued_entries
     }
 
+    pub fn count_queued_entries(&self) -> usize {
+        self.queued_entries.len()
+    }
+
     /// Brings the pool up to date with all queued entries. The best are admitted first. They raise
     /// the pool's thresholds, which spares most others the cache misses of the row tests.
     #[inline(never)]
     pub fn scan_queued_entries(&mut self) {
+        if self.count_queued_entries() == 0 {
+            return self.queued_sources.clear();
+        }
         let (sums, mut keys) = self.compute_upper_bounds();
         let mut count = 2 * self.pool.sample_count;
         loop {
@@ -161,13 +173,16 @@ impl<'a> Scanner<'a> {
     fn compute_upper_bounds(&mut self) -> (Vec<i32>, Vec<i32>) {
         let (query, entries) = (self.query, &self.queued_entries);
         let (mut sums, mut bounds) = (vec![0; entries.len()], vec![0.0; entries.len()]);
-        let has_sums = self.probe_table.is_estimating_on_demand();
+        let has_sums = self.scores_on_demand || self.probe_table.is_estimating_on_demand();
         if has_sums {
             sum_selected(&query.levels, entries, 0, &mut sums);
             let layout = self.probe_table.layout;
             let get_list = |entry| read_trailer::<EntryTrailer>(entry).get_list(layout);
             let lists = entries.iterate_records(0..entries.len()).map(get_list);
-            self.probe_table.add_estimated_probes(lists);
+            match self.scores_on_demand {
+                true => self.probe_table.score_exactly(lists),
+                false => self.probe_table.add_estimated_probes(lists),
+            }
         }
         let effort = self.pool.effort;
         for (index, (sums, bounds)) in sums
@@ -253,10 +268,15 @@ impl<'a> Scanner<'a> {
         self.pool.add_estimates(estimates);
     }
 
-    /// Scans the primary entry of every allowed row.
-    pub fn scan_allowed_rows(&mut self) {
-        self.probe_table
-            .enable_estimates(self.sources.match_count, self.pool.effort.confidence);
+    /// Scans the primary entry of every allowed row. Release 0.3.0 always estimates their centroids.
+    pub fn scan_allowed_rows(&mut self, is_released: bool) {
+        let match_count = self.sources.match_count;
+        let group_count = self.codebook.table.groups.vectors.len();
+        self.scores_on_demand =
+            !is_released && match_count <= MAX_SCORED_MATCHES_PER_GROUP * group_count;
+        if !self.scores_on_demand {
+            (self.probe_table).enable_estimates(match_count, self.pool.effort.confidence);
+        }
         let mut visitor = RowVisitor::default();
         for (source, source_index) in self.sources.segments.iter().zip(0..) {
             let allowed_rows = self.sources.materialize_rows(source);

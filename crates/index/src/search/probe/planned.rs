@@ -33,6 +33,9 @@ const MAX_CONVERGED_LATE_RATIO: f32 = 1.5;
 /// Limits the codes of one step if the matches are concentrated in few lists.
 const MAX_STEP_GROWTH_FACTOR: usize = 8;
 
+/// Scanning this many entries in vain costs about as much as one more step.
+const MIN_STEP_ENTRY_COUNT: f32 = 4096.0;
+
 /// A query is hard if one of these fractions of its best rows came from the second half of the scanned
 /// codes. Each applies to a multiple of the limit, since 10 rows alone miss one in five hard queries.
 const HARD_LATE_FRACTIONS: [(usize, f32); 2] = [(1, 0.3), (3, 0.2)];
@@ -103,8 +106,8 @@ impl Prober<'_, '_> {
         } = *self.scanner;
         // The score of a dot product is no distance.
         if !query.is_dot {
-            let mut nearest = [self.ranking.get_prefix(1)[0]];
-            codebook.table.lists.compute_scores(query, &mut nearest);
+            let lists = self.ranking.get_prefix(1).0.iter().copied();
+            let nearest = codebook.table.lists.score_lists(query, lists);
             let distortion = query.tail_length.powi(2) - 2.0 * nearest[0].score;
             if distortion < MAX_ORDINARY_DISTORTION_RATIO * codebook.get_mean_distortion() {
                 return false;
@@ -157,7 +160,7 @@ impl Prober<'_, '_> {
             let code_count = self.run_reader.count_entries() as f32 * accepted_fraction;
             let missing_code_count = MAX_CODE_FACTOR * expected_code_count - code_count;
             let is_planned = probe_count < planned_count;
-            // The first step cannot exceed the codes, even if all its entries match.
+            // The first step hardly exceeds the codes, even if all its entries match.
             let fitting_count = match probe_count {
                 0 => missing_code_count / entries_per_list,
                 _ => missing_code_count * probe_count as f32 / code_count,
@@ -171,6 +174,7 @@ impl Prober<'_, '_> {
             let mut checkpoint_count = usize::MAX;
             is_displaced |= !is_planned && code_count < MIN_CODE_FRACTION * expected_code_count;
             if probe_count > 0 && (missing_code_count <= 0.0 || !(is_planned || is_displaced)) {
+                self.scanner.scan_queued_entries();
                 if self.scanner.pool.has_limit_rows() {
                     break;
                 }
@@ -192,14 +196,23 @@ impl Prober<'_, '_> {
             }
             let mut step_count = max_step_count.min(checkpoint_count - probe_count);
             if missing_code_count > 0.0 {
-                step_count = step_count.min(fitting_count as usize);
+                let min_count = MIN_STEP_ENTRY_COUNT / entries_per_list;
+                step_count = step_count.min(fitting_count.max(min_count) as usize);
             }
             if probe_count > 0 {
                 step_count = step_count.min(MAX_STEP_GROWTH_FACTOR * probe_count);
             }
             let next_count = final_count.min(probe_count + step_count.max(MIN_STEP_LIST_COUNT));
-            self.scan_probes(next_count.min(list_count));
+            self.queue_probes(next_count.min(list_count));
+            // One scan of several steps admits fewer entries, but these decisions need the pool.
+            if may_converge
+                || self.scanner.filter.is_some()
+                || self.scanner.count_queued_entries() > STEP_ENTRY_COUNT as usize
+            {
+                self.scanner.scan_queued_entries();
+            }
         }
+        self.scanner.scan_queued_entries();
         let probe_count = self.scanner.probe_table.probes.len();
         let late_probes = self.run_reader.find_median_probe().max(1)..probe_count;
         self.scanner.pool.prune_estimates();
