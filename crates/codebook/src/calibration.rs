@@ -29,7 +29,7 @@ const MIN_RECALL: f32 = 0.965;
 const MIN_RECALL_AFTER_DECREASE: f32 = 0.972;
 /// Later rounds may supply at most this much of that recall. Otherwise the lowest budget would pass, since
 /// it sends most queries to the second round, which costs far more.
-const MAX_LATER_ROUND_GAIN: f32 = 0.02;
+const MAX_LATER_ROUND_GAIN: f32 = 0.03;
 const QUERY_COUNT: usize = 256;
 /// Fewer sampled queries do not determine a budget.
 const MIN_QUERY_COUNT: usize = 64;
@@ -89,7 +89,7 @@ pub(crate) struct Calibration {
     codebook_hash: Option<ContentHash>,
     next_check_time: Option<Instant>,
     next_calibration_time: Option<Instant>,
-    /// At the previous check, and at the last calibration.
+    /// At the previous check, and at the last calibration unless queries have been sampled since.
     checked_counters: WriteCounters,
     calibrated_counters: Option<WriteCounters>,
     /// The latest sampled queries without a filter, and with one.
@@ -136,20 +136,22 @@ impl Calibration {
         }
         let start_time = Instant::now();
         let is_reached = |time: Option<Instant>| time.is_none_or(|time| start_time >= time);
-        // The first queries replace the budget of `UNSAMPLED_FACTORS` without waiting for the interval.
+        // The first queries of each kind replace the budget of `UNSAMPLED_FACTORS` without waiting for the interval.
         let is_due = is_first || is_reached(self.next_calibration_time);
-        let had_queries = self.has_queries();
-        if !is_reached(self.next_check_time) || (had_queries && !is_due) {
+        let kind_count = self.count_sampled_kinds();
+        if !is_reached(self.next_check_time) || (kind_count == self.queries.len() && !is_due) {
             return Ok(());
         }
-        let new_query_count = self.collect_queries(manager, collection, vector_name).await;
-        let mut result = Ok(());
-        if is_first
-            || (new_query_count > 0 && self.has_queries())
-            || (is_due && self.calibrated_counters != Some(counters))
+        if self.collect_queries(manager, collection, vector_name).await > 0
+            && self.count_sampled_kinds() > 0
         {
+            self.calibrated_counters = None;
+        }
+        let is_urgent = is_first || self.count_sampled_kinds() > kind_count;
+        let mut result = Ok(());
+        if is_urgent || (is_due && self.calibrated_counters != Some(counters)) {
             // Round trips take most of the time of a search on many nodes.
-            let concurrency = match is_first || (!had_queries && self.has_queries()) {
+            let concurrency = match is_urgent {
                 true => MAX_FIRST_CONCURRENCY.min(1 + manager.cluster.load_map().nodes.len()),
                 false => 1,
             };
@@ -190,8 +192,9 @@ impl Calibration {
         Ok(())
     }
 
-    fn has_queries(&self) -> bool {
-        (self.queries.iter()).any(|queries| queries.len() >= MIN_QUERY_COUNT)
+    fn count_sampled_kinds(&self) -> usize {
+        let is_sampled = |queries: &&VecDeque<_>| queries.len() >= MIN_QUERY_COUNT;
+        self.queries.iter().filter(is_sampled).count()
     }
 
     /// Returns the number of new queries.

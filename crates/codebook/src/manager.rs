@@ -12,6 +12,10 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
 
+/// Without a budget, each node of a search converges by itself. With many of them, a budget therefore
+/// halves the scans of a smaller collection too. See `journal/decisions/compact-plans.md`.
+const MIN_WIDE_BUDGETED_VECTOR_COUNT: u64 = 100_000;
+
 /// The latest recall of each vector name, with the codebook under which it was measured.
 pub(crate) type Measurements = BTreeMap<VectorName, (ContentHash, f32)>;
 
@@ -80,7 +84,11 @@ impl CodebookManager {
         vector_count: u64,
     ) -> bool {
         let has_budget = collection.probe_budgets.contains_key(vector_name);
-        vector_count >= self.options.min_budgeted_vector_count / (1 + u64::from(has_budget))
+        let mut min_count = self.options.min_budgeted_vector_count;
+        if self.reader.read_router.has_wide_reads(&collection.config) {
+            min_count = min_count.min(MIN_WIDE_BUDGETED_VECTOR_COUNT);
+        }
+        vector_count >= min_count / (1 + u64::from(has_budget))
             && self.runtime.get_cluster_version() >= ClusterVersion::V4
     }
 

@@ -27,7 +27,7 @@ pub struct ShardReader {
     pub(crate) runtime: Runtime,
     pub(crate) transport: Transport,
     pub(crate) cluster: Cluster,
-    pub(crate) read_router: ReadRouter,
+    pub read_router: ReadRouter,
     pub(crate) in_flight_limit: InFlightLimit,
     pub(crate) server: Arc<ReadServer>,
     pub(crate) remote_parts: Arc<RemoteParts>,
