@@ -5,8 +5,8 @@ use std::{ops::Range, time::Duration};
 use liveshard_fault_tests::{TestCluster, create_collection_request};
 use liveshard_model::{
     ClusterVersion, CollectionStatus, CreateCollection, Distance, Payload, Point, PointChange,
-    PointId, PointSelector, QueryRequest, QueryTarget, SearchEffort, Service, Vector, VectorInput,
-    VectorName, VectorParams, WriteRequest,
+    PointId, PointSelector, ProbeBudget, ProbeRound, QueryRequest, QueryTarget, SearchEffort,
+    Service, Vector, VectorInput, VectorName, VectorParams, WriteRequest,
 };
 use liveshard_shard_map::ProbeBudgets;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
@@ -137,7 +137,7 @@ fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
         assert_eq!(get_budgets(&cluster), Some(first_budgets));
         let estimate = get_estimated_recall(&cluster).await;
         assert!(
-            (estimate - first_recall).abs() < 0.02 && first_recall < 0.965,
+            (estimate - first_recall).abs() < 0.02,
             "the estimate is {estimate} for a recall of {first_recall}"
         );
         assert_eq!(
@@ -159,10 +159,22 @@ fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
         );
         sleep(Duration::from_secs(1)).await;
         let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
+        let search_with_budget = |list_count, round| {
+            let effort = SearchEffort::Budgeted(100, ProbeBudget { list_count, round });
+            search_hard_queries(&cluster, effort, 0)
+        };
+        assert_ne!(results, first_results);
+        assert_eq!(results, search_with_budget(count, ProbeRound::All).await);
+        // The recall of all rounds is not monotonic in the budget, but that of the first round is.
+        let mut recalls = Vec::new();
+        for list_count in [first_count, count] {
+            let results = search_with_budget(list_count, ProbeRound::First).await;
+            recalls.push(compute_recall(&results, &expected_results));
+        }
         let recall = compute_recall(&results, &expected_results);
         assert!(
-            recall > first_recall,
-            "the recall went from {first_recall} to {recall}"
+            recalls[0] < 0.935 && recalls[1] > recalls[0] + 0.02 && recall >= 0.95,
+            "the first round's recall went through {recalls:?}, and all rounds reach {recall}"
         );
 
         let ids = (0..POINT_COUNT * 3 / 5).map(PointId::Integer);
