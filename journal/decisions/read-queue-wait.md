@@ -46,4 +46,20 @@ The latency of refusals, and the former controller under this load, were not mea
 - The first 1.4 s of an overload are admitted whole, twice as much as before.
 - Requests that become up to a third slower than the target during an overload keep a limit below the capacity, until the load falls under it for a second.
 - Clients whose timeout is shorter than a stall can cause refusals until a few hundred milliseconds after it.
-- It has not run on 120 nodes.
+
+## On 120 nodes
+
+[Under overload](time-use.md), successful searches took 1 to 2 s there, and a sixth of all requests timed out instead of being refused. The rule against ratcheting had been tested only with evenly spaced arrivals.
+One of 120 coordinators completes 35 requests per second, so its rate over 300 ms often halves by chance. Each time, it took the queue's latency as its service time.
+
+The rule now compares a mean over 2 s, allows for two standard deviations, and ignores intervals in which most requests were cancelled. A model with 120 coordinators, random arrivals,
+a latency of 70 ms without a queue and a client timeout of 2 s gave this after 17 s of overload. A cell has the successes as a share of the capacity, and their p50.
+
+| Capacity, load | Before | Now | With a lowest limit of 8 instead of 32 |
+| --- | --- | --- | --- |
+| 4,000/s, twice | 86%, 1,989 ms | 99%, 923 ms | 99%, 210 ms |
+| 4,000/s, six times | 75%, 1,995 ms | 100%, 944 ms | 100%, 256 ms |
+| 20,000/s, twice | 1,385 ms and rising | 99%, 177 ms | 99%, 110 ms |
+
+The last column was measured with the rule disabled. It was not chosen: on those machines a search takes 100 to 200 ms without any queue, so 960 pending searches would cap the rate at 5,000 to 10,000/s.
+The lowest limits of 120 coordinators thus still admit 3,840 requests, and with a capacity of 1,000/s, 14% of the capacity is lost to timeouts.

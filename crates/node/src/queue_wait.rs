@@ -21,6 +21,8 @@ const MAX_GROWTH_PER_INTERVAL: Duration = Duration::from_millis(500);
 /// A backlog is forgotten after this time without growth or refusal.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const RATE_PERIOD: Duration = Duration::from_millis(300);
+/// The rate that shows a slowdown is averaged for longer: one of many coordinators has few samples.
+const SUSTAINED_RATE_PERIOD: Duration = Duration::from_secs(2);
 /// Added to each limit, so that coordinators with different service times all keep a share.
 const EXTRA_PENDING_COUNT: usize = 8;
 const MIN_PENDING_LIMIT: usize = 4 * EXTRA_PENDING_COUNT;
@@ -53,7 +55,9 @@ struct Backlog {
     /// The lowest mean latency of its intervals, which stands for that without a queue.
     service_time: Duration,
     max_pending_count: usize,
-    max_success_rate: f64,
+    /// The moving average of the success rate over `SUSTAINED_RATE_PERIOD`, and its maximum.
+    sustained_rate: f64,
+    max_sustained_rate: f64,
     growth_duration: Duration,
     last_growth_or_refusal_time: Instant,
     pending_limit: usize,
@@ -121,7 +125,8 @@ impl State {
             self.backlog = latency.filter(|_| !is_fast).map(|service_time| Backlog {
                 service_time,
                 max_pending_count: pending_count,
-                max_success_rate: success_rate,
+                sustained_rate: success_rate,
+                max_sustained_rate: 0.0,
                 growth_duration: Duration::ZERO,
                 last_growth_or_refusal_time: now,
                 pending_limit: usize::MAX,
@@ -140,6 +145,11 @@ impl State {
         if backlog.is_expired(now) || is_fast && !was_overload {
             self.backlog = None;
             return;
+        }
+        // The timeouts of a backlog that drains are no slowdown.
+        if interval.cancelled_count <= interval.success_count {
+            let weight = duration.div_duration_f64(SUSTAINED_RATE_PERIOD).min(1.0);
+            backlog.sustained_rate += weight * (rate - backlog.sustained_rate);
         }
         backlog.update_limit(pending_count, success_rate, latency);
         if backlog.is_overload() && !was_overload {
@@ -167,10 +177,10 @@ impl Backlog {
         let mut held_count = 0;
         if let Some(latency) = latency {
             self.service_time = self.service_time.min(latency);
-            self.max_success_rate = self.max_success_rate.max(success_rate);
+            self.max_sustained_rate = self.max_sustained_rate.max(self.sustained_rate);
             // A queue would have kept the rate, so the requests themselves have become slower.
-            if pending_count <= MIN_PENDING_LIMIT && 2.0 * success_rate < self.max_success_rate {
-                (self.service_time, self.max_success_rate) = (latency, success_rate);
+            if pending_count <= MIN_PENDING_LIMIT && self.has_rate_halved() {
+                (self.service_time, self.max_sustained_rate) = (latency, self.sustained_rate);
             }
             // The requests that an unavailable shard holds are in no queue.
             if latency < self.compute_target_latency() {
@@ -179,6 +189,12 @@ impl Backlog {
         }
         let queued_count = count_requests(self.compute_target_latency()) + EXTRA_PENDING_COUNT;
         self.pending_limit = MIN_PENDING_LIMIT.max(queued_count + held_count);
+    }
+
+    /// Allows for two standard deviations of `sustained_rate`, with Poisson arrivals.
+    fn has_rate_halved(&self) -> bool {
+        let variance = self.sustained_rate / (2.0 * SUSTAINED_RATE_PERIOD.as_secs_f64());
+        2.0 * (self.sustained_rate + 2.0 * variance.sqrt()) < self.max_sustained_rate
     }
 
     fn compute_target_latency(&self) -> Duration {

@@ -1,3 +1,5 @@
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use futures::future::join_all;
 use tokio::{
     sync::Semaphore,
@@ -12,6 +14,8 @@ struct Load<'a> {
     /// The number of requests in each second.
     rates: &'a [u64],
     coordinator_count: u64,
+    /// Maps the index of a request in its second, and its arrival time, to a coordinator.
+    choose_coordinator: &'a dyn Fn(u64, u64) -> u64,
     client_timeout: Duration,
     /// Maps an arrival time to a delay that occupies no worker.
     get_delay_ms: &'a dyn Fn(u64) -> u64,
@@ -22,6 +26,7 @@ struct Load<'a> {
 const DEFAULT_LOAD: Load = Load {
     rates: &[],
     coordinator_count: 1,
+    choose_coordinator: &|index, _| index,
     client_timeout: Duration::from_secs(60),
     get_delay_ms: &|_| 0,
     get_work_ms: &|_| 10,
@@ -41,7 +46,8 @@ async fn send_load(load: Load<'_>) -> Vec<Vec<Duration>> {
             sleep(Duration::from_millis(work_ms)).await;
             Result::<_>::Ok(arrival_time.elapsed())
         };
-        let limit = &limits[(index % load.coordinator_count) as usize];
+        let coordinator = (load.choose_coordinator)(index, arrival_ms);
+        let limit = &limits[(coordinator % load.coordinator_count) as usize];
         (timeout(load.client_timeout, limit.run_request(request)).await)
             .ok()?
             .ok()
@@ -83,6 +89,21 @@ async fn coordinators_do_not_raise_their_limits_against_each_other() {
     })
     .await;
     assert_successes(&latencies[29], 950, 10 * TARGET_WAIT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_arrivals_at_many_coordinators_raise_no_limit() {
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    let latencies = send_load(Load {
+        rates: &[2000; 30],
+        coordinator_count: 20,
+        choose_coordinator: &|index, arrival_ms| hasher.hash_one((index, arrival_ms)),
+        get_delay_ms: &|arrival_ms| hasher.hash_one(arrival_ms) % 100,
+        ..DEFAULT_LOAD
+    })
+    .await;
+    // The lowest limits of all coordinators admit 640 requests, which take 640 ms.
+    assert_successes(&latencies[29], 950, Duration::from_millis(800));
 }
 
 #[tokio::test(start_paused = true)]
