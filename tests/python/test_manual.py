@@ -235,6 +235,24 @@ def test_point_in_time_restore(cluster: SecureCluster) -> None:
     page.assert_all_commands_ran()
 
 
+def test_splits(tmp_path: Path, cluster: SecureCluster) -> None:
+    page, http = ManualPage("docs/splits.md", tmp_path), cluster.connect_http(0)
+    page.environment = cluster.page.environment
+    create_products(http, 5)
+    assert "Would split" in page.run_command("liveshard split products --shards 10 --dry-run")
+    # A stopped node keeps the split undecided.
+    cluster.stop_node(2)
+    http.post("/collections/products/split", json={"shard_number": 15}).raise_for_status()
+    assert "products from 5 into 15 shards: preparing" in page.run_command("liveshard status")
+    page.run_command("liveshard split products --cancel")
+    assert fetch_result(http, "/collections/products/split")["state"] == "cancelled"
+    cluster.start_node(2)
+    cluster.wait_until_ready()
+    assert "from 5 into 10 shards" in page.run_command("liveshard split products --shards 10")
+    assert fetch_result(http, "/collections/products/cluster")["shard_count"] == 10
+    assert count_points(http, "products") == POINT_COUNT
+
+
 def test_recovery(tmp_path: Path, cluster: SecureCluster) -> None:
     page, http = ManualPage("docs/recovery.md", tmp_path), cluster.connect_http(0)
     page.environment = cluster.page.environment

@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{MapVersion, Result};
+use liveshard_model::{Error, MapVersion, Result};
 use liveshard_replication::{CommandFilter, InitialState, OrphanLog, StateMachine};
 use liveshard_storage::{Checkpoint, ReplicaStore, View};
 
 use crate::{
-    checkpoint_state::CheckpointState, restore_state::RestoreState, shard_replica::load_state,
-    state_machine::ShardStateMachine,
+    ChildStore, checkpoint_state::CheckpointState, restore_state::RestoreState,
+    shard_replica::load_state, state_machine::ShardStateMachine,
 };
 
 pub struct Replay {
@@ -28,6 +28,11 @@ pub struct Replayer {
 
 impl Replayer {
     pub async fn new(store: ReplicaStore) -> Result<Self> {
+        if ChildStore::is_provisional(store.get_checkpoint().get_manifest())? {
+            return Err(Error::InvalidInput(
+                "The replica is an unfinished copy that a split has made. Use the replica of the shard that was split".into(),
+            ));
+        }
         let log_index = store.get_checkpoint().get_manifest().get_log_index();
         let (state, replication_state) = load_state(store, MapVersion::default()).await?;
         Ok(Self {

@@ -38,6 +38,7 @@ impl MapExcerpt {
         let node_ids = map.nodes.keys().copied();
         Self {
             config: (map.collections.get(&collection_id))
+                .filter(|_| !map.is_collection_hidden(collection_id))
                 .map(|collection| collection.config.clone()),
             counted_node_ids: node_ids.filter(|&id| map.is_node_counted(id)).collect(),
             majority_change_version: map.find_majority_change_version(),

@@ -96,6 +96,13 @@ pub(crate) async fn capture_shards(
     };
     let lease = SnapshotLease::begin_snapshot(snapshots).await?;
     check_restores(&snapshots.cluster.load_map(), collection, shard_id)?;
+    // The map now has every switch that precedes the request. A former parent lacks the later writes.
+    if (snapshots.cluster.load_map()).is_collection_hidden(collection.id) {
+        return Err(Error::Unavailable(format!(
+            "Collection `{}` has just been split. Repeat the request",
+            collection.name
+        )));
+    }
     let snapshot_id = lease.id;
     let mut global_shard_ids: Vec<_> = collection.shards.iter().map(|shard| shard.key).collect();
     global_shard_ids.retain(|key| shard_id.is_none_or(|shard_id| key.shard_id == shard_id));
@@ -181,8 +188,8 @@ async fn capture_shard(
             .load_map()
             .get_shard(request.global_shard_id)
             .cloned();
-        let shard =
-            shard.ok_or_else(|| Error::NotFound("The collection has been deleted".into()))?;
+        let shard = shard
+            .ok_or_else(|| Error::NotFound("The collection has been deleted or split".into()))?;
         let mut node_ids = shard.list_node_ids();
         node_ids.reverse();
         node_ids.sort_by_key(|&node_id| {

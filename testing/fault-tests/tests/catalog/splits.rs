@@ -463,37 +463,162 @@ fn deletion_at_each_stage_removes_both_sides() {
     }
 }
 
+async fn recover_lost_shards(scenario: &Scenario, survivor: &Host) {
+    let is_running = |id| (scenario.find_host(id)).is_some_and(|host| host.machine.is_running());
+    while let Some(shard) = (scenario.get_collection(COLLECTION).shards.iter()).find(|shard| {
+        scenario
+            .load_latest_map()
+            .lacks_majority(shard.key, is_running)
+    }) {
+        let shard_id = shard.key.shard_id;
+        let recovery = scenario.retry_request(|node| async move {
+            node.recover_shard(COLLECTION, shard_id, None, true).await
+        });
+        assert_eq!(recovery.await.source_node_id, Some(survivor.get_node_id()));
+    }
+}
+
+/// Of nine hosts, the metadata group keeps its majority. Of three, it is recovered first.
 #[test]
-fn shard_that_loses_its_majority_during_the_cutover_can_be_recovered() {
-    for name in ["split.switch", "split.cutover", "split.save_child"] {
-        Layout::new(9, 1)
-            .with_rebuilds()
-            .run_scenario(async |scenario| {
-                let [survivor, first, second] = scenario.get_replica_hosts();
-                scenario.workload.stop_clients().await;
-                let probe = start_and_hold(scenario, 2, name).await;
-                [first, second]
-                    .iter()
-                    .for_each(|host| host.machine.kill_process());
-                sleep_seconds(3.0).await;
-                drop(probe);
-                while let Some(shard) =
-                    (scenario.get_collection(COLLECTION).shards.iter()).find(|shard| {
-                        scenario.load_latest_map().lacks_majority(shard.key, |id| {
-                            scenario
-                                .find_host(id)
-                                .is_some_and(|host| host.machine.is_running())
-                        })
-                    })
-                {
-                    let shard_id = shard.key.shard_id;
-                    let recovery = scenario.retry_request(|node| async move {
-                        node.recover_shard(COLLECTION, shard_id, None, true).await
-                    });
-                    assert_eq!(recovery.await.source_node_id, Some(survivor.get_node_id()));
-                }
-                scenario.end_outage().await;
-                assert_shard_count(scenario, 2).await;
+fn split_that_loses_its_majority_can_be_recovered() {
+    for host_count in [9, 3] {
+        for name in [
+            "split.decide",
+            "split.switch",
+            "split.cutover",
+            "split.save_child",
+        ] {
+            Layout::new(host_count, 1)
+                .with_rebuilds()
+                .run_scenario(async |scenario| {
+                    let [survivor, first, second] = scenario.get_replica_hosts();
+                    scenario.workload.stop_clients().await;
+                    let probe = start_and_hold(scenario, 2, name).await;
+                    [first, second]
+                        .iter()
+                        .for_each(|host| host.machine.kill_process());
+                    sleep_seconds(3.0).await;
+                    if host_count == 3 {
+                        scenario
+                            .retry_request(|node| async move { node.recover_metadata(true).await })
+                            .await;
+                    }
+                    drop(probe);
+                    recover_lost_shards(scenario, &survivor).await;
+                    sleep_seconds(3.0).await;
+                    recover_lost_shards(scenario, &survivor).await;
+                    scenario.end_outage().await;
+                    let is_cancelled = host_count == 3 && name == "split.decide";
+                    let shard_count = scenario.get_collection(COLLECTION).config.shard_count;
+                    assert_eq!(shard_count, if is_cancelled { 1 } else { 2 }, "at {name}");
+                });
+        }
+    }
+}
+
+#[test]
+fn coordinator_that_has_missed_the_switch_returns_no_stale_result() {
+    Layout::new(4, 1).run_scenario(async |scenario| {
+        let ([leader], stale_host) = (
+            scenario.get_replica_hosts(),
+            scenario.list_spare_hosts(0).remove(0),
+        );
+        let switch = start_and_hold(scenario, 2, "split.switch").await;
+        scenario.workload.stop_clients().await;
+        let publication = Probe::hold_on_hosts([&stale_host], "cluster.publish_map");
+        drop(switch);
+        wait_for_condition(|| is_switched(scenario)).await;
+        scenario.upsert_scripted_keys(&leader).await.unwrap();
+        assert_eq!(
+            stale_host
+                .load_map()
+                .unwrap()
+                .resolve_name(COLLECTION)
+                .unwrap()
+                .shards
+                .len(),
+            1
+        );
+        let release_map = async {
+            sleep_seconds(1.0).await;
+            drop(publication);
+        };
+        let (read, write, ()) = futures::join!(
+            scenario.read_scripted_keys(&stale_host),
+            scenario.upsert_scripted_keys(&stale_host),
+            release_map
+        );
+        read.and(write).unwrap();
+        scenario.read_scripted_keys(&leader).await.unwrap();
+        scenario.end_outage().await;
+    });
+}
+
+#[test]
+fn split_is_cancelled_when_a_disk_fills() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [_, follower] = scenario.get_replica_hosts();
+        let probe = start_and_hold(scenario, 2, "split.decide").await;
+        follower.machine.get_disk().set_capacity(Some(1));
+        wait_for_condition(|| scenario.load_latest_map().splits.is_empty()).await;
+        drop(probe);
+        assert!(
+            describe_split(scenario)
+                .await
+                .cancellation_reason
+                .unwrap()
+                .contains("disk")
+        );
+        assert_error_contains(request_split(scenario, 2, true).await, "bytes available");
+        follower.machine.get_disk().set_capacity(None);
+        assert_shard_count(scenario, 1).await;
+    });
+}
+
+#[test]
+fn snapshot_from_each_stage_restores_with_its_own_shard_count() {
+    for (name, shard_count) in [
+        ("split.delete_points", 2),
+        ("split.switch", 2),
+        ("split.retire", 4),
+    ] {
+        Layout::new(3, 2).run_scenario(async |scenario| {
+            let (host, probe) = (
+                scenario.get_host(1),
+                start_and_hold(scenario, 4, name).await,
+            );
+            let scope = SnapshotScope::from_collection;
+            let creation = host.run_request(|node| async move {
+                node.create_snapshot(scope(COLLECTION), false).await
             });
+            let (interval, snapshot) = scenario.measure_interval(creation).await;
+            let snapshot_name = snapshot.unwrap().unwrap().name;
+            drop(probe);
+            assert_shard_count(scenario, 4).await;
+            let location =
+                format!("http://host0/collections/{COLLECTION}/snapshots/{snapshot_name}");
+            let ids = Vec::from_iter(
+                scenario
+                    .workload
+                    .list_keys(..)
+                    .into_iter()
+                    .map(PointId::Integer),
+            );
+            let restore = host.run_request(|node| async move {
+                let input = RestoreInput::Location(location);
+                node.restore_snapshot(scope("restored"), input, RestoreOptions::default())
+                    .await?;
+                let (payload, vectors) = (PayloadSelector::All, VectorSelector::All);
+                node.retrieve_points("restored", ids, Projection { payload, vectors })
+                    .await
+            });
+            scenario
+                .workload
+                .record_snapshot(interval, &restore.await.unwrap());
+            assert_eq!(
+                scenario.get_collection("restored").config.shard_count,
+                shard_count
+            );
+        });
     }
 }

@@ -1,0 +1,97 @@
+# Online split
+
+## Problem
+
+A collection could not outgrow its shard count, and its rebuilds only got longer. A split must keep G1 to G9, survive a crash at any step,
+and pause writes for 10 ms or less, for shards whose checkpoint takes a minute to load.
+
+Options were compared by reasoning unless a figure is given.
+
+## The identity of a child
+
+| Option | Assessment |
+| --- | --- |
+| Renumber the shards of the collection | `GlobalShardId` keys the shard table, proposals, reads, transfers, origins and snapshots. A delayed message for shard 1 of 2 would reach shard 1 of 4, so each would need an epoch. |
+| Append new shard ids | The parent keeps its id and shrinks, with the same ambiguity. `compute_hash_range`, and so every stored snapshot, assumes ascending ranges. |
+| A new collection id | Chosen. No id ever changes its range. The cutover is a change of what a name resolves to, which reads and writes already survive. |
+
+Between the decision and the retirement, the map has both collections, and one of them has no name. It is otherwise ordinary, so
+restrictions, recoveries and deletion apply to it unchanged. Commands that configure the hidden one are refused.
+
+## The state of a child
+
+| Option | Assessment |
+| --- | --- |
+| Stop the parent, then link and load its files | The pause is a checkpoint, a load and the deletion of half of the rows. |
+| Fork the view at the cutover, and mask foreign rows | The issue's design. Every read path, count and index statistic needs the mask, and two stores would own unflushed buffers. |
+| Replicate the parent's writes through the children's logs | A second write path, with its own failover and ordering. |
+| Each node derives its children from its own parent | Chosen. |
+
+A child links the files of a local checkpoint, and loads them. It then alternates between its part of the commands that the parent has
+applied since, and the deletion of foreign points on a bulk thread. The two commute, so all replicas reach the same points and versions from
+different checkpoints. It gets only the commands that the parent has accepted, so it needs no deduplication, fence or atomicity of its own.
+
+Nothing of this is trusted after a restart: the manifest is marked as provisional until the child's own group replaces it. The parent stays
+until a majority of each child has done so. A restarted child therefore runs the same code again, or copies a peer if its parent is gone.
+
+## Protocol
+
+| Step | Condition | Effect |
+| --- | --- | --- |
+| `Begin` | | Allocates founders beside the parent's replicas. They follow its transfers, so no rebuild waits. |
+| `Decide` | All founders are ready, and the parent has no transfer | Irrevocable. The children start their groups and elect leaders, but apply and serve nothing. The parent gets no further transfer. |
+| `Switch` | All children have leaders, or a majority of each for 2 s | The name and the aliases resolve to the child. |
+| `ShardCommand::Split` | The parent's leader has seen the switch | The cutover. It raises the minimum map version, so no write follows. A child serves once its local parent has applied it. |
+| `Retire` | A majority of each child is durable, for 10 s; for 60 s unless all are | The parent is deleted. |
+
+The first draft had no `Switch`. A child would then have stored the map and its origin, and held an election, within the pause: five
+rounds of fsync, and an election timeout if a peer started late. With the two steps, the pause is the delivery of a map and one commit.
+
+A metadata recovery cancels an undecided split and switches a decided one. A child's log is created only after the decision is durable on
+its node, so no survivor has writes in a child that the recovered map cancels.
+
+## Retries
+
+The issue lets children inherit the deduplication table. They do not. One request id would have to cover several children with different
+parts of a command, and a restricted batch is a different command. Instead a coordinator keeps asking the parent, which answers from its
+table or with `StaleMap`. Only then does it plan the remainder for the children. That is why the parent stays for the 10 s of a retry.
+A coordinator that is silent for longer returns 504, as after the deletion of a collection.
+
+The remainder is found by planning the request again. Every shard has every step with a filter, so their count aligns both plans. A write by
+filter keeps its cursor, and tests its pending matches again. A read restarts as a whole, also between the phases of a search.
+
+## Model check
+
+`crates/shard-map/tests/shard_map/split_model.rs` explores 107,650 states: three nodes that lose power at any time, two writes with any
+map and with lost responses, and the production commands in any order. The logs are abstract. No state violates G1, G2 or G9, and the split can
+end from each. It has no disk loss and no transfer; the random simulation has both.
+
+| Omitted rule | Violation |
+| --- | --- |
+| A child waits for the cutover | G2 |
+| A child first deletes its foreign points | G9 |
+| The cutover refuses older maps | G2 |
+| The feed of commands starts at the checkpoint | G2 |
+| Provisional files are discarded | G2 |
+| The retirement needs a durable majority | G1 |
+| A write with an unknown outcome is not rerouted | G1 |
+
+## Defects and wrong guesses
+
+- The decision first waited until no replica was on a draining node. In 6 of 400 seeds the drain had no target, and the split never ended.
+- A child that waits for its cutover was reported as loading. That refuses the join of a replaced node, whose removal the parent may need for the
+  cutover. It now has the condition of its parent. This was found by reading.
+- The hidden child first kept the parameters of the decision. A node that learns the cutover from the log before the switch from the map would
+  have compared the store with those, and removed a new vector column. Every command now copies them.
+
+## Measurements
+
+MEASUREMENTS
+
+## Costs
+
+- Replicas fork at different indexes, so their record sequences and files differ, until a transfer copies one of them. A transfer of a child reads
+  those files from one source, and a corrupt chunk is repaired by a reinstall. The last resort of `record_repair.rs` finds only records from before
+  the split. Forking at one logged index would need the whole backlog in memory during the deletion, and would still diverge after a restart.
+- A child keeps the row numbers of its parent, so its arrays by row shrink only relative to its growth.
+- A rejoin moves provisional files to `orphaned/`, because they have no origin.
