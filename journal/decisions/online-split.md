@@ -79,6 +79,9 @@ end from each. It has no disk loss and no transfer; the random simulation has bo
 ## Defects and wrong guesses
 
 - The decision first waited until no replica was on a draining node. In 6 of 400 seeds the drain had no target, and the split never ended.
+- The switch first waited for pending vector names. A client that abandons an addition leaves one for good, which kept 2 of 1,200 seeds in the
+  stage in which the parent is not rebuilt. The switch now cancels it, and nothing in the map delays a decided split.
+- The disk reserve was checked between two writes of a child. On a full disk, the write itself waits for a flush, so the split was never cancelled.
 - A child that waits for its cutover was reported as loading. That refuses the join of a replaced node, whose removal the parent may need for the
   cutover. It now has the condition of its parent. This was found by reading.
 - The hidden child first kept the parameters of the decision. A node that learns the cutover from the log before the switch from the map would

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use liveshard_model::{CollectionId, GlobalShardId, MapVersion, NodeId, ShardId, SplitId};
+use liveshard_model::{CollectionId, GlobalShardId, MapVersion, ShardId, SplitId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Collection, Command, Replica, Shard, ShardMap};
@@ -211,29 +211,29 @@ impl ShardMap {
         children.flatten()
     }
 
-    /// Describes what in this map keeps `split` from its next stage.
+    /// Describes what in this map keeps `split` from its decision. Nothing delays a decided split,
+    /// because its parent cannot be rebuilt.
     pub fn find_split_blocker(&self, split: &Split) -> Option<String> {
-        let parent = &self.collections[&split.parent_id];
-        match split.stage {
-            SplitStage::Preparing => parent.shards.iter().find_map(|shard| {
+        if split.stage != SplitStage::Preparing {
+            return None;
+        }
+        self.collections[&split.parent_id]
+            .shards
+            .iter()
+            .find_map(|shard| {
                 let transfer_id = (shard.transfer.as_ref().map(|transfer| transfer.id))
                     .or_else(|| Some(self.iter_undecided_transfers(shard.key).next()?.0));
-                let is_removed = |&id: &NodeId| !self.is_staying(id);
                 let shard_id = shard.key.shard_id;
                 match transfer_id {
                     Some(id) => Some(format!("transfer {id} of shard {shard_id}")),
-                    None => (shard.list_node_ids().into_iter().find(is_removed)).map(|id| {
+                    None => (shard
+                        .list_node_ids()
+                        .into_iter()
+                        .find(|&id| !self.is_staying(id)))
+                    .map(|id| {
                         format!("the rebuild of shard {shard_id} after the removal of peer {id}")
                     }),
                 }
-            }),
-            SplitStage::Starting if self.is_rebind_pending(parent.id) => {
-                Some("an alias change or a deletion".into())
-            }
-            SplitStage::Starting if *parent.get_shard_vectors() != parent.config.vectors => {
-                Some("the addition of a vector name".into())
-            }
-            _ => None,
-        }
+            })
     }
 }

@@ -143,6 +143,7 @@ fn cancel_split(map: &mut ShardMap, split: &Split, reason: &str) {
 }
 
 /// Needs no fence. A child serves only after its parent has logged the cutover, which refuses older maps.
+/// A pending rebind of the parent fails at its end, because it has not fenced the child.
 fn switch_names(map: &mut ShardMap, split: &Split) {
     cancel_pending_names(map, split.parent_id).expect("the parent exists");
     copy_parameters(map, split);

@@ -67,6 +67,42 @@ fn hidden_collection_refuses_changes_that_clients_would_not_see() {
 }
 
 #[test]
+fn switch_ends_an_unfinished_vector_addition_and_a_pending_deletion() {
+    let (mut fixture, split) = create_split(1);
+    let (collection_id, name) = (
+        split.parent_id,
+        fixture.map.collections[&split.parent_id].name.clone(),
+    );
+    let command = VectorCommand {
+        vector_name: "pending".into(),
+        action: VectorAction::Prepare(VectorParams::from_dense(2, Distance::Dot)),
+    };
+    fixture.run_command(Command::Vector(collection_id, Tagged(command)));
+    let rebind_version = fixture.run_command(Command::BeginRebind {
+        names: vec![name.clone()],
+    });
+    fixture.run_command(SplitCommand::Switch(split.id).into());
+    for collection_id in [split.parent_id, split.child_id] {
+        assert!(
+            fixture
+                .try_command(Command::DeleteCollection {
+                    collection_id,
+                    rebind_version
+                })
+                .is_err()
+        );
+    }
+    assert!(
+        !fixture
+            .map
+            .resolve_name(&name)
+            .unwrap()
+            .get_shard_vectors()
+            .contains_key("pending")
+    );
+}
+
+#[test]
 fn rebuild_replaces_founders_before_the_decision_and_skips_the_parent_after_it() {
     let (mut fixture, split) = create_split(0);
     let lost_id = split.founders[0][0].node_id;

@@ -68,7 +68,14 @@ impl ChildBuilder {
                         .await;
                     break;
                 }
-                (Ok(false), Some(parent)) => self.derive_from_parent(&split, parent).await,
+                (Ok(false), Some(parent)) => {
+                    let (context, key) = (self.context.clone(), self.key);
+                    tokio::select! {
+                        biased;
+                        error = wait_for_low_space(&context, key) => Err(error),
+                        result = self.derive_from_parent(&split, parent) => result,
+                    }
+                }
                 (Ok(false), None) => {
                     sleep(POLL_INTERVAL).await;
                     continue;
@@ -160,7 +167,7 @@ impl ChildBuilder {
             context.runtime.pass_failpoint("split.delete_points").await;
             derivation.apply_backlog().await?;
             derivation.delete_foreign_batch().await?;
-            self.maintain_store(&store, &derivation)?;
+            self.maintain_store(&store, &derivation);
             self.update_report(|report| {
                 report.scanned_point_count = derivation.get_scanned_point_count()
             });
@@ -217,8 +224,7 @@ impl ChildBuilder {
             (report.phase, report.total_point_count) =
                 (ChildPhase::Loading, manifest.get_point_count());
         });
-        let _memory = (self
-            .is_undecided()
+        let _memory = (is_undecided(&self.context, self.key)
             .then(|| manifest.reserve_point_memory(storage)))
         .transpose()?;
 
@@ -250,7 +256,7 @@ impl ChildBuilder {
 
     /// Applies the parent's next commands, or returns after `POLL_INTERVAL`.
     async fn follow_parent(&self, store: &ChildStore, derivation: &mut Derivation) -> Result<()> {
-        self.maintain_store(store, derivation)?;
+        self.maintain_store(store, derivation);
         if let Ok(command) = timeout(POLL_INTERVAL, derivation.wait_for_command()).await {
             derivation.apply_command(command?).await?;
             derivation.apply_backlog().await?;
@@ -259,12 +265,7 @@ impl ChildBuilder {
     }
 
     /// Does what the child's group and `follow_map` do later.
-    fn maintain_store(&self, store: &ChildStore, derivation: &Derivation) -> Result<()> {
-        if self.context.storage.get_space_level() >= SpaceLevel::Low && self.is_undecided() {
-            return Err(Error::DiskFull(
-                "the disk has less free space than its reserve".into(),
-            ));
-        }
+    fn maintain_store(&self, store: &ChildStore, derivation: &Derivation) {
         let map = self.context.cluster.load_map();
         if let Some(split) = map.find_split(self.key.collection_id) {
             store.update_index_targets(map.version, &map.collections[&split.get_visible_id()]);
@@ -272,7 +273,6 @@ impl ChildBuilder {
         if store.get_store().is_checkpoint_due() {
             drop(derivation.start_checkpoint());
         }
-        Ok(())
     }
 
     /// Does all slow steps of a start before the cutover, so that writes do not wait for them.
@@ -310,18 +310,9 @@ impl ChildBuilder {
         }
     }
 
-    fn is_undecided(&self) -> bool {
-        (self
-            .context
-            .cluster
-            .load_map()
-            .find_split(self.key.collection_id))
-        .is_some_and(|split| split.stage == SplitStage::Preparing)
-    }
-
     /// Frees the disk space of the attempt first, because the command may need it.
     async fn cancel_split(&self, split: &Split, cause: Error) {
-        if !self.is_undecided() {
+        if !is_undecided(&self.context, self.key) {
             return;
         }
         let reclaimer = self.context.runtime.get_reclaimer();
@@ -364,4 +355,20 @@ impl ChildBuilder {
                 .or_default(),
         );
     }
+}
+
+fn is_undecided(context: &Context, child_key: GlobalShardId) -> bool {
+    (context
+        .cluster
+        .load_map()
+        .find_split(child_key.collection_id))
+    .is_some_and(|split| split.stage == SplitStage::Preparing)
+}
+
+/// A full disk blocks the steps of a child without an error, and its files take the space of client writes.
+async fn wait_for_low_space(context: &Context, child_key: GlobalShardId) -> Error {
+    while context.storage.get_space_level() < SpaceLevel::Low || !is_undecided(context, child_key) {
+        sleep(POLL_INTERVAL).await;
+    }
+    Error::DiskFull("the disk has less free space than its reserve".into())
 }
