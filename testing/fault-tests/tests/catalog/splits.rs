@@ -344,9 +344,10 @@ fn child_inherits_the_changes_of_each_stage() {
     }
 }
 
-/// Each point ends with the payload of the last step, which a repeated or omitted step would change.
+/// Another client replaces the points that the batch has already updated, which shows a repeated step.
 #[test]
 fn batch_with_filters_continues_on_the_children() {
+    let mut partial_update_count = 0;
     for proposal_count in 0..10 {
         Layout::new(3, 2).run_scenario(async |scenario| {
             const NAME: &str = "batch";
@@ -398,6 +399,22 @@ fn batch_with_filters_continues_on_the_children() {
             drop(switch);
             sleep_seconds(1.0).await;
             assert_eq!(scenario.get_collection(NAME).config.shard_count, 6);
+            let other_host = scenario.get_host(2);
+            let points = workload
+                .retrieve_keys(&other_host, &keys[5..])
+                .await
+                .unwrap();
+            let updated_points = points
+                .iter()
+                .filter(|(_, point)| point.value.update_id.is_some());
+            let replaced_keys = Vec::from_iter(updated_points.map(|&(key, _)| key));
+            if !replaced_keys.is_empty() {
+                (workload
+                    .write_keys(&other_host, &replaced_keys, Write::Upsert(1))
+                    .await)
+                    .unwrap();
+                partial_update_count += usize::from(replaced_keys.len() < points.len());
+            }
             drop(proposals);
             write.await.unwrap();
 
@@ -407,7 +424,7 @@ fn batch_with_filters_continues_on_the_children() {
                 .map(|(key, point)| (*key, point.value.upsert_id, point.value.update_id));
             let expected_values = [(0, 5, None), (2, 4, None), (3, 4, None), (4, 4, None)]
                 .into_iter()
-                .chain((5..400).map(|key| (key, 1, Some(3))));
+                .chain((5..400).map(|key| (key, 1, (!replaced_keys.contains(&key)).then_some(3))));
             assert!(
                 values.eq(expected_values),
                 "after {proposal_count} proposals: {points:?}"
@@ -415,6 +432,10 @@ fn batch_with_filters_continues_on_the_children() {
             scenario.end_outage().await;
         });
     }
+    assert!(
+        partial_update_count > 0,
+        "no switch has interrupted the filter"
+    );
 }
 
 #[test]
