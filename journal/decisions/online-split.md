@@ -76,12 +76,21 @@ end from each. It has no disk loss and no transfer; the random simulation has bo
 | The retirement needs a durable majority | G1 |
 | A write with an unknown outcome is not rerouted | G1 |
 
+## Simulation
+
+`catalog/splits.rs` has a power loss of one node, two of all nodes, and a dead leader at each step. Each of six planted bugs fails it: a cutover without its fence, an
+early retirement, unrestricted writes, a skipped backlog, a child that keeps its leadership, and a batch that starts again. The last one first passed, because
+repeating that batch gave the same points. The test now replaces the updated points in between.
+
+Seed 101,482 fails its last step for a limit of the checker: the simulated operator gives up after 40 commands, each of which recovers one shard, and the splits had left more.
+
 ## Defects and wrong guesses
 
 - The decision first waited until no replica was on a draining node. In 6 of 400 seeds the drain had no target, and the split never ended.
 - The switch first waited for pending vector names. A client that abandons an addition leaves one for good, which kept 2 of 1,200 seeds in the
   stage in which the parent is not rebuilt. The switch now cancels it, and nothing in the map delays a decided split.
-- The disk reserve was checked between two writes of a child. On a full disk, the write itself waits for a flush, so the split was never cancelled.
+- The disk reserve was checked between two writes of a child, although a write can itself wait for a flush. It is now watched concurrently. The failing
+  test that led there had another cause: a simulated disk of 1 byte has no reserve.
 - A child that waits for its cutover was reported as loading. That refuses the join of a replaced node, whose removal the parent may need for the
   cutover. It now has the condition of its parent. This was found by reading.
 - The hidden child first kept the parameters of the decision. A node that learns the cutover from the log before the switch from the map would
@@ -89,7 +98,9 @@ end from each. It has no disk loss and no transfer; the random simulation has bo
 
 ## Measurements
 
-MEASUREMENTS
+`liveshard-bench split` with one shard of 330,000 points of 1,536 dimensions (2.0 GB) and one replica, on tmpfs and four CPUs of a machine with a load average
+of 70 to 100: the switch came after 22 s and the end after 34 s. No request failed, recall was 0.995 before and after, and the data directories peaked at 4.4 GiB.
+The slowest write at the switch took 23 ms, against 30 ms elsewhere, so that machine could not show the pause. [The manual](../../docs/splits.md#measurements) has the figures of an idle one.
 
 ## Costs
 

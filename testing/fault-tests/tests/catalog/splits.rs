@@ -580,7 +580,8 @@ fn split_is_cancelled_when_a_disk_fills() {
     Layout::new(3, 1).run_scenario(async |scenario| {
         let [_, follower] = scenario.get_replica_hosts();
         let probe = start_and_hold(scenario, 2, "split.decide").await;
-        follower.machine.get_disk().set_capacity(Some(1));
+        let disk = follower.machine.get_disk();
+        disk.set_capacity(Some(disk.get_used_bytes()));
         wait_for_condition(|| scenario.load_latest_map().splits.is_empty()).await;
         drop(probe);
         assert!(
@@ -591,7 +592,7 @@ fn split_is_cancelled_when_a_disk_fills() {
                 .contains("disk")
         );
         assert_error_contains(request_split(scenario, 2, true).await, "bytes available");
-        follower.machine.get_disk().set_capacity(None);
+        disk.set_capacity(None);
         assert_shard_count(scenario, 1).await;
     });
 }
