@@ -591,6 +591,8 @@ fn split_is_cancelled_when_a_disk_fills() {
                 .unwrap()
                 .contains("disk")
         );
+        // The cancellation has freed space.
+        disk.set_capacity(Some(1));
         assert_error_contains(request_split(scenario, 2, true).await, "bytes available");
         disk.set_capacity(None);
         assert_shard_count(scenario, 1).await;
