@@ -20,7 +20,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const LIMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A target that has received no chunk and no entry for this long requests no limit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Bounds the commands that a leader delays. Further ones are not delayed.
+/// Bounds the commands that a leader delays. Further ones are refused, or pass during a move.
 const MEMORY_BYTES_PER_DELAYED_BYTE: usize = 128;
 const MAX_DELAYED_BYTES: usize = 256 << 20;
 /// Bounds the requests that wait for a delayed command on their coordinator, because they hold memory
@@ -114,15 +114,18 @@ impl WriteLimits {
         })
     }
 
-    /// The shard's leader calls it before it proposes a command of `byte_count` bytes.
-    pub async fn delay_write(&self, global_shard_id: GlobalShardId, byte_count: usize) {
-        let limit = self.limits.load().get(&global_shard_id).cloned();
+    /// The shard's leader calls it before it proposes a command of `byte_count` bytes. Returns false at
+    /// once if the shard is limited, and the delayed commands have no room for this one.
+    pub async fn delay_write(&self, global_shard_id: GlobalShardId, byte_count: usize) -> bool {
+        let Some(limit) = self.limits.load().get(&global_shard_id).cloned() else {
+            return true;
+        };
         let permit_count = byte_count.clamp(MIN_DELAYED_WRITE_BYTES, self.max_delayed_bytes) as u32;
-        if let Some(limit) = limit
-            && let Ok(_permits) = self.delay_permits.try_acquire_many(permit_count)
-        {
-            let _ = timeout(limit.max_delay, limit.limiter.acquire_bytes(byte_count)).await;
-        }
+        let Ok(_permits) = self.delay_permits.try_acquire_many(permit_count) else {
+            return false;
+        };
+        let _ = timeout(limit.max_delay, limit.limiter.acquire_bytes(byte_count)).await;
+        true
     }
 
     fn renew_limit(&self, LimitWrites(global_shard_id, limit): LimitWrites) {

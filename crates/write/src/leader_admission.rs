@@ -6,12 +6,14 @@ use std::time::Duration;
 use liveshard_model::{ClusterVersion, NodeId, SpaceLevel};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::{OverloadCause, ProposeError};
+use liveshard_shard_map::TransferCause;
 use liveshard_storage::WriteAdmission;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     ProposalServer,
     overload_notices::OverloadNotice,
+    proposal_server::ProposalFailure,
     shard_queue::{ShardQueue, WindowSlot},
 };
 
@@ -19,6 +21,32 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// If only the leader's flushes have lagged for this long, a follower is the better leader.
 const HANDOVER_DELAY: Duration = Duration::from_secs(1);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Delays a command of `byte_count` bytes while the shard's writes outpace the copy of a replica. One
+/// that cannot be delayed is refused, so that the copy ends. A move protects no data, so it refuses none.
+pub(crate) async fn wait_for_write_limit(
+    server: &ProposalServer,
+    replica: &ShardReplica,
+    byte_count: usize,
+) -> Result<(), ProposalFailure> {
+    let (limits, key) = (server.reconciler.get_write_limits(), replica.get_key());
+    if !limits.is_collection_limited(key.collection_id) {
+        return Ok(());
+    }
+    let mut statuses = replica.get_group().subscribe_status();
+    let is_admitted = tokio::select! {
+        biased;
+        _ = statuses.wait_for(|status| !status.is_leader || status.is_stopped) => true,
+        is_admitted = limits.delay_write(key, byte_count) => is_admitted,
+    };
+    let map = server.cluster.load_map();
+    let is_move = (map.get_shard(key).and_then(|shard| shard.transfer.as_ref()))
+        .is_some_and(|transfer| transfer.cause != TransferCause::Rebuild);
+    match is_admitted || is_move || server.runtime.get_cluster_version() < ClusterVersion::V4 {
+        true => Ok(()),
+        false => Err(ProposalFailure::CopyOutpaced),
+    }
+}
 
 /// Passes a command of `byte_count` bytes from `coordinator_id` through the `queue` of `replica`.
 /// The caller holds the result until the command is applied.

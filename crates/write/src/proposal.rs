@@ -85,15 +85,18 @@ pub async fn propose_to_shard(
     };
     drop(command);
     let cached_hint = proposer.leader_hints.lock().get(&global_shard_id).copied();
-    let extra_time = TRANSMISSION_TIME_PER_MIB * (proposal.command.len() >> 20) as u32
-        + (proposer.reconciler.get_write_limits()).get_max_delay(global_shard_id);
+    // The limit on a shard's writes can tighten between two attempts.
+    let get_extra_time = || {
+        TRANSMISSION_TIME_PER_MIB * (proposal.command.len() >> 20) as u32
+            + (proposer.reconciler.get_write_limits()).get_max_delay(global_shard_id)
+    };
     let (mut hint, mut backoff, mut may_take_effect) = (
         cached_hint,
-        ShardBackoff::with_extra_time(extra_time),
+        ShardBackoff::with_extra_time(get_extra_time()),
         false,
     );
     let mut attempt_count = 0;
-    let attempt_timeout = ATTEMPT_TIMEOUT + extra_time;
+    let mut attempt_timeout;
     let (node_id, failure) = loop {
         let shard = match get_placement(&proposer.cluster, resolved) {
             Ok(collection) => collection.shards[shard_id.0 as usize].clone(),
@@ -108,6 +111,7 @@ pub async fn propose_to_shard(
             Err(error) => return Err(error),
         };
         let node_id = choose_node(proposer, &shard, hint, attempt_count);
+        attempt_timeout = ATTEMPT_TIMEOUT + get_extra_time();
         let failure = match send_proposal(proposer, node_id, &proposal, attempt_timeout).await {
             Ok((index, response)) => {
                 if cached_hint != Some(node_id) {

@@ -55,6 +55,11 @@ pub(crate) enum ProposalFailure {
     /// Needs cluster version 4.
     #[error("peer {0} has too little available memory for new points")]
     MemoryShortage(NodeId),
+    /// Needs cluster version 4.
+    #[error(
+        "its writes outpace the rebuild of a replica. Retry later, or raise the transfer throttle"
+    )]
+    CopyOutpaced,
 }
 
 impl ProposalFailure {
@@ -84,6 +89,7 @@ impl ProposalFailure {
             Self::Propose(ProposeError::Overloaded(_))
                 | Self::Rpc(RpcError::Overloaded)
                 | Self::MemoryShortage(_)
+                | Self::CopyOutpaced
         )
     }
 }

@@ -13,7 +13,7 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 
 use crate::{
-    leader_admission::wait_for_admission,
+    leader_admission::{wait_for_admission, wait_for_write_limit},
     memory_admission::check_point_memory,
     overload_notices::OverloadedShards,
     pressure_reports::{PeerPressures, send_pressure_reports},
@@ -83,19 +83,10 @@ pub(crate) async fn propose_locally(
     let replica = get_local_replica(&server.reconciler, proposal.global_shard_id)
         .ok_or(ProposalFailure::NotOpen)?;
     let _timer = server.runtime.start_stage(Stage::WriteCommit);
-    let (limits, global_shard_id) = (
-        server.reconciler.get_write_limits(),
-        proposal.global_shard_id,
-    );
-    if proposal.is_growth && limits.is_collection_limited(global_shard_id.collection_id) {
-        let mut statuses = replica.get_group().subscribe_status();
-        tokio::select! {
-            biased;
-            _ = statuses.wait_for(|status| !status.is_leader || status.is_stopped) => {}
-            () = limits.delay_write(global_shard_id, proposal.command.len()) => {}
-        }
+    if proposal.is_growth {
+        wait_for_write_limit(server, &replica, proposal.command.len()).await?;
     }
-    let queue = server.get_queue(global_shard_id);
+    let queue = server.get_queue(proposal.global_shard_id);
     let admission = match proposal.is_growth {
         true => {
             let byte_count = proposal.command.len();

@@ -6,7 +6,8 @@ use itertools::Itertools;
 use liveshard_fault_tests::{REBUILD_DELAY, RECOVERY_TIMEOUT, create_point};
 use liveshard_history::Write;
 use liveshard_model::{
-    ClusterOperation, NodeId, OperatorService, Service, ShardId, ShardOperation, WriteRequest,
+    ClusterOperation, Error, NodeId, OperatorService, Service, ShardId, ShardOperation,
+    WriteRequest,
 };
 use liveshard_simulator::wait_until;
 use tokio::time::{Instant, sleep};
@@ -302,6 +303,49 @@ fn rebuild_beside_many_writers_ends_and_no_write_fails() {
             !has_replica(&cluster, NAME, lost_id)
         })
         .await;
+    });
+}
+
+#[test]
+fn rebuild_beside_more_writes_than_its_leader_can_delay_ends() {
+    const BATCH_POINT_COUNT: u64 = 20;
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 4, |options| {
+            options.replication.transfer_retention_bytes = 256 << 10;
+        })
+        .await;
+        // A leader delays 32 writes with this much memory.
+        for host in cluster.list_hosts() {
+            host.machine.set_available_memory_bytes(256 << 20);
+            host.machine.kill_process();
+            host.restart_process();
+        }
+        cluster.wait_for_convergence().await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        set_throttle(&hosts[0], 5000).await;
+        let lost_id = hosts[2].get_node_id();
+        hosts[2].machine.kill_process();
+
+        let deadline = Instant::now() + Duration::from_secs(1800);
+        let writers = (0..128).map(async |index| {
+            let first_key = 2 * FIRST_STATIC_KEY + index * BATCH_POINT_COUNT;
+            while has_replica(&cluster, NAME, lost_id) {
+                assert!(Instant::now() < deadline, "the rebuild has not ended");
+                let points = (first_key..first_key + BATCH_POINT_COUNT)
+                    .map(|key| create_point(key, workload.allocate_write_id()));
+                let request = WriteRequest::Upsert(points.collect());
+                let write =
+                    hosts[1].run_request(async |node| node.write_points(NAME, request).await);
+                let result = write.await;
+                assert!(
+                    matches!(result, Ok(_) | Err(Error::Overloaded(_))),
+                    "{result:?}"
+                );
+                sleep(Duration::from_secs(3)).await;
+            }
+        });
+        futures::future::join_all(writers).await;
     });
 }
 
