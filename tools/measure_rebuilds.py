@@ -47,6 +47,7 @@ SCENARIOS = {
     "kill-2gb": LARGE_SHARDS,
     "kill-capped": MEMORY_CAP,
     "kill-fast-disk": "--disk-mib-per-second=200",
+    "kill-from-backup": "--rebuild-from-backup",
     "kill-full-load": "--load-percent=70",
     "pause": "--fault=pause",
     "pause-capped": f"--fault=pause {MEMORY_CAP}",

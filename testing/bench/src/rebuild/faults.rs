@@ -56,6 +56,9 @@ impl FaultPlan {
             let name = result["name"].as_str().map(String::from);
             name.with_context(|| format!("no name in {result}"))
         };
+        if options.rebuilds_from_backup {
+            create_copy("/backups").await?;
+        }
         Ok(match options.fault {
             Fault::Kill => Self::Kill(failed_indexes),
             Fault::Pause => Self::Pause(failed_indexes),

@@ -47,7 +47,10 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
             options.rebuild_delay.as_millis()
         ));
     }
-    if options.fault == Fault::RestoreBackup {
+    if options.rebuilds_from_backup {
+        server_arguments.push("--rebuild-from-backup".into());
+    }
+    if options.fault == Fault::RestoreBackup || options.rebuilds_from_backup {
         server_arguments.push(format!(
             "--backup-store={}",
             backup_directory.path().display()

@@ -63,6 +63,9 @@ pub struct RebuildOptions {
     /// Also search a second collection of this size, which has no replica on a failed node
     #[arg(long = "unmoved-points", conflicts_with = "transfer_fault")]
     pub(super) unmoved_point_count: Option<NonZeroUsize>,
+    /// Take a backup before the load, from which the nodes copy the files that it has
+    #[arg(long = "rebuild-from-backup")]
+    pub(super) rebuilds_from_backup: bool,
     /// Duration of the window before the fault
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     pub(super) steady_duration: Duration,
@@ -129,6 +132,10 @@ impl RebuildOptions {
         ensure!(
             deployment.system == System::Liveshard || self.unmoved_point_count.is_none(),
             "--system qdrant does not support --unmoved-points"
+        );
+        ensure!(
+            deployment.system == System::Liveshard || !self.rebuilds_from_backup,
+            "--system qdrant does not support --rebuild-from-backup"
         );
         if let Some(fault) = self.transfer_fault {
             ensure!(
