@@ -27,4 +27,4 @@ The bound is per leader, so a coordinator that serves many
 limited shards can still fill its budget.
 
 **Limit.** Writers that exceed this bound can still keep a rebuild from ending. With finite memory and arrivals above the copy's rate,
-only a refusal could end it.
+only a refusal could end it, which [a later fix](writes-that-cannot-be-delayed.md) added.
