@@ -4,13 +4,14 @@
 //! thread is woken only for a backlog, or by the watchdog during a long poll. The threads take turns
 //! at tokio's driver, which provides the sockets and the timers.
 
+mod run_queue;
+
 use std::{
     cell::Cell,
-    collections::VecDeque,
     future::poll_fn,
     io,
     os::fd::OwnedFd,
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
     task::{Poll, Waker},
     thread::{self, Thread},
     time::{Duration, Instant},
@@ -23,15 +24,12 @@ use rustix::time::{
     timerfd_settime,
 };
 
+use self::run_queue::{PollHistory, RunQueue, TaskClass};
 use super::{
     bulk_cpu::{Gate, install_gate},
     thread_pool::{ThreadPriority, spawn_thread},
 };
 
-/// Another thread is woken if the queued tasks are expected to take longer.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_micros(500);
-/// The number of polls over which their duration is averaged.
-const WINDOW_POLL_COUNT: u32 = 16;
 /// While tasks are queued, the driver is polled between them at this interval.
 const DRIVER_POLL_INTERVAL: Duration = Duration::from_micros(500);
 /// The watchdog expires within these bounds after the latest start of a poll. Their difference is the
@@ -43,6 +41,8 @@ static SERVER_EXECUTOR: OnceLock<&ForegroundExecutor> = OnceLock::new();
 
 thread_local!(static IS_POLLING_TASK: Cell<bool> = const { Cell::new(false) });
 
+type ReadyTask = (Runnable, Arc<PollHistory>);
+
 pub struct ForegroundExecutor {
     /// Runs only the tasks that libraries spawn on it.
     driver: tokio::runtime::Runtime,
@@ -53,9 +53,9 @@ pub struct ForegroundExecutor {
 
 /// A thread sleeps only while another one has the driver, so some thread will visit `ready_tasks`.
 struct State {
-    ready_tasks: VecDeque<Runnable>,
+    ready_tasks: RunQueue<ReadyTask>,
     /// They become ready after the next poll of the driver, behind the tasks that it wakes.
-    yielded_tasks: Vec<Runnable>,
+    yielded_tasks: Vec<ReadyTask>,
     is_driver_taken: bool,
     /// Set while the driver's thread waits for events.
     driver_waker: Option<Waker>,
@@ -63,16 +63,11 @@ struct State {
     /// A stack, because the last thread has the warmest caches.
     sleeping_threads: Vec<Thread>,
     running_task_count: usize,
-    mean_poll_duration: Duration,
     /// Set whenever a task runs.
     watchdog_deadline: Option<Instant>,
 }
 
 impl State {
-    fn has_backlog(&self) -> bool {
-        self.mean_poll_duration * self.ready_tasks.len() as u32 > MAX_BACKLOG_DURATION
-    }
-
     /// The result must be called without the lock.
     fn take_idle_thread(&mut self) -> impl FnOnce() + use<> {
         let waker = self.driver_waker.take();
@@ -106,14 +101,13 @@ impl ForegroundExecutor {
             gate,
             watchdog_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             state: Mutex::new(State {
-                ready_tasks: VecDeque::new(),
+                ready_tasks: RunQueue::new(),
                 yielded_tasks: Vec::new(),
                 is_driver_taken: false,
                 driver_waker: None,
                 driver_poll_time: Instant::now(),
                 sleeping_threads: Vec::new(),
                 running_task_count: 0,
-                mean_poll_duration: Duration::ZERO,
                 watchdog_deadline: None,
             }),
         }));
@@ -138,18 +132,21 @@ impl ForegroundExecutor {
             let _waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             future.await
         };
-        let schedule = WithInfo(|task, info| self.schedule_task(task, info));
+        let history = Arc::new(PollHistory::new());
+        let schedule =
+            WithInfo(move |task, info| self.schedule_task((task, history.clone()), info));
         let (task, handle) = async_task::spawn(future, schedule);
         task.schedule();
         handle
     }
 
-    fn schedule_task(&self, task: Runnable, info: ScheduleInfo) {
+    fn schedule_task(&self, task: ReadyTask, info: ScheduleInfo) {
         let mut state = self.state.lock();
         if info.woken_while_running {
             return state.yielded_tasks.push(task);
         }
-        state.ready_tasks.push_back(task);
+        let class = task.1.get_class();
+        state.ready_tasks.push_task(task, class);
         // A thread that polls a task visits the queue next.
         let waker = state.driver_waker.take_if(|_| !IS_POLLING_TASK.get());
         drop(state);
@@ -166,21 +163,32 @@ impl ForegroundExecutor {
                 now = self.run_driver(&mut state, tokio::task::yield_now());
             }
             let tasks = &mut *state;
-            tasks.ready_tasks.extend(tasks.yielded_tasks.drain(..));
-            now = match state.ready_tasks.pop_front() {
-                Some(task) => self.run_task(&mut state, task, now),
+            for task in tasks.yielded_tasks.drain(..) {
+                tasks.ready_tasks.push_task(task, TaskClass::Long);
+            }
+            now = match state.ready_tasks.pop_task() {
+                Some((task, class)) => self.run_task(&mut state, task, class, now),
                 None => self.wait_for_tasks(&mut state),
             };
         }
     }
 
     /// Returns the current time, like `wait_for_tasks` and `run_driver`.
-    fn run_task(&self, state: &mut MutexGuard<State>, task: Runnable, now: Instant) -> Instant {
+    fn run_task(
+        &self,
+        state: &mut MutexGuard<State>,
+        (task, history): ReadyTask,
+        class: TaskClass,
+        now: Instant,
+    ) -> Instant {
         state.running_task_count += 1;
         if state.watchdog_deadline < Some(now + MIN_WATCHDOG_DELAY) {
             self.set_watchdog(state, Some(now));
         }
-        let wake_thread = state.has_backlog().then(|| state.take_idle_thread());
+        let wake_thread = state
+            .ready_tasks
+            .has_backlog(class)
+            .then(|| state.take_idle_thread());
         let end_time = MutexGuard::unlocked(state, || {
             wake_thread.into_iter().for_each(|wake| wake());
             IS_POLLING_TASK.set(true);
@@ -190,9 +198,8 @@ impl ForegroundExecutor {
             Instant::now()
         });
         state.running_task_count -= 1;
-        let duration = (end_time - now).min(MIN_WATCHDOG_DELAY);
-        state.mean_poll_duration =
-            (state.mean_poll_duration * (WINDOW_POLL_COUNT - 1) + duration) / WINDOW_POLL_COUNT;
+        history.record_poll(end_time - now);
+        state.ready_tasks.record_poll(class, end_time - now);
         end_time
     }
 

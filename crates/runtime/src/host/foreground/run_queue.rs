@@ -1,0 +1,164 @@
+//! The order in which ready tasks run, and the decision to wake another thread for them.
+//!
+//! The tasks of connections and logs take microseconds, and requests on other nodes wait for them.
+//! They run ahead of the requests of this node, whose polls may each scan an index.
+
+use std::{
+    collections::VecDeque,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
+
+/// Another thread is woken if the last queued task is expected to wait longer.
+const MAX_EXPECTED_WAIT: Duration = Duration::from_micros(250);
+/// A task with a longer mean poll is long.
+const MAX_SHORT_POLL_NS: u32 = 150_000;
+/// A new task is long until five polls have been short, since a request scans only after its barrier.
+const INITIAL_POLL_NS: u32 = 4 * MAX_SHORT_POLL_NS;
+/// The number of polls over which the duration is averaged, for one task and for one class.
+const TASK_WINDOW_POLL_COUNT: u32 = 4;
+const CLASS_WINDOW_POLL_COUNT: u32 = 16;
+/// Bounds the effect of one preemption on a mean.
+const MAX_POLL_DURATION: Duration = Duration::from_millis(2);
+/// After short tasks have run for this long, a long one has its turn.
+const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
+
+/// The mean duration of the polls of one task, in nanoseconds.
+pub(super) struct PollHistory(AtomicU32);
+
+impl PollHistory {
+    pub fn new() -> Self {
+        Self(INITIAL_POLL_NS.into())
+    }
+
+    pub fn record_poll(&self, duration: Duration) {
+        let sum = self.0.load(Relaxed) * (TASK_WINDOW_POLL_COUNT - 1)
+            + duration.min(MAX_POLL_DURATION).as_nanos() as u32;
+        self.0.store(sum / TASK_WINDOW_POLL_COUNT, Relaxed);
+    }
+
+    pub fn get_class(&self) -> TaskClass {
+        match self.0.load(Relaxed) {
+            ..=MAX_SHORT_POLL_NS => TaskClass::Short,
+            _ => TaskClass::Long,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum TaskClass {
+    Short,
+    Long,
+}
+
+/// The arrays are indexed by [`TaskClass`].
+pub(super) struct RunQueue<T> {
+    tasks: [VecDeque<T>; 2],
+    mean_poll_durations: [Duration; 2],
+    /// For how long short tasks have delayed the first long one.
+    short_run_time: Duration,
+}
+
+impl<T> RunQueue<T> {
+    pub fn new() -> Self {
+        Self {
+            tasks: Default::default(),
+            mean_poll_durations: Default::default(),
+            short_run_time: Duration::ZERO,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tasks.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn push_task(&mut self, task: T, class: TaskClass) {
+        self.tasks[class as usize].push_back(task);
+    }
+
+    pub fn pop_task(&mut self) -> Option<(T, TaskClass)> {
+        let [short_tasks, long_tasks] = &mut self.tasks;
+        if (self.short_run_time < SHORT_TIME_SLICE || long_tasks.is_empty())
+            && let Some(task) = short_tasks.pop_front()
+        {
+            return Some((task, TaskClass::Short));
+        }
+        self.short_run_time = Duration::ZERO;
+        Some((long_tasks.pop_front()?, TaskClass::Long))
+    }
+
+    pub fn record_poll(&mut self, class: TaskClass, duration: Duration) {
+        let mean = &mut self.mean_poll_durations[class as usize];
+        *mean = (*mean * (CLASS_WINDOW_POLL_COUNT - 1) + duration.min(MAX_POLL_DURATION))
+            / CLASS_WINDOW_POLL_COUNT;
+        if class == TaskClass::Short && !self.tasks[TaskClass::Long as usize].is_empty() {
+            self.short_run_time += duration;
+        }
+    }
+
+    /// Whether the queued tasks need another thread, while this one runs a task of `running_class`.
+    pub fn has_backlog(&self, running_class: TaskClass) -> bool {
+        let [short_count, long_count] = self.tasks.each_ref().map(|tasks| tasks.len() as u32);
+        let [short_duration, long_duration] = self.mean_poll_durations;
+        let queued_duration = match long_count.checked_sub(1) {
+            Some(long_count) => short_duration * short_count + long_duration * long_count,
+            None if short_count > 0 => short_duration * (short_count - 1),
+            None => return false,
+        };
+        self.mean_poll_durations[running_class as usize] + queued_duration > MAX_EXPECTED_WAIT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{TaskClass::*, *};
+
+    #[test]
+    fn task_is_short_after_five_short_polls_and_until_a_scan() {
+        let history = PollHistory::new();
+        let classes = [1, 1, 1, 1, 1, 600].map(|duration_us| {
+            history.record_poll(Duration::from_micros(duration_us));
+            history.get_class()
+        });
+        assert_eq!(classes, [Long, Long, Long, Long, Short, Long]);
+    }
+
+    #[test]
+    fn short_tasks_run_first_but_only_for_a_time_slice() {
+        let mut queue = RunQueue::new();
+        for (index, class) in [Long, Long, Short, Short, Short].into_iter().enumerate() {
+            queue.push_task(index, class);
+        }
+        let indexes = std::iter::from_fn(|| {
+            let (index, class) = queue.pop_task()?;
+            queue.record_poll(class, SHORT_TIME_SLICE / 2);
+            Some(index)
+        });
+        assert_eq!(Vec::from_iter(indexes), [2, 3, 0, 4, 1]);
+    }
+
+    #[test]
+    fn only_a_second_long_task_or_many_short_ones_are_a_backlog() {
+        for (short_count, long_count, expected) in [
+            (0, 1, false),
+            (5, 1, false),
+            (0, 2, true),
+            (1, 2, true),
+            (50, 0, true),
+        ] {
+            let mut queue = RunQueue::new();
+            for _ in 0..100 {
+                queue.record_poll(Short, Duration::from_micros(20));
+                queue.record_poll(Long, Duration::from_micros(500));
+            }
+            (0..short_count).for_each(|_| queue.push_task((), Short));
+            (0..long_count).for_each(|_| queue.push_task((), Long));
+            let ((), class) = queue.pop_task().unwrap();
+            assert_eq!(
+                queue.has_backlog(class),
+                expected,
+                "{short_count} {long_count}"
+            );
+        }
+    }
+}
