@@ -23,8 +23,8 @@ pub use archive::{ArchiveReader, compute_checksum, stream_archive};
 pub use checkpoint_archive::stream_checkpoint_archive;
 pub use index::{SnapshotFile, SnapshotIndex, list_files};
 pub use log_archive::{
-    ArchiveBase, Chain, ChainLink, LogReplay, ScheduledBackup, SegmentKey, SegmentKind,
-    compute_windows, merge_windows,
+    ArchiveBase, ChainLink, LogReplay, ScheduledBackup, SegmentKey, SegmentKind, compute_windows,
+    merge_windows, reaches_cursors,
 };
 pub use plan::BackupPlan;
 pub use protocol::get_directory;

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use liveshard_model::{
-    ArchiveCursor, ChainId, CollectionId, ConfigRecord, MapVersion, SegmentId, Tagged,
-    truncate_to_micros,
+    ArchiveCursor, ChainCutover, ChainId, ChildChains, CollectionId, ConfigRecord, MapVersion,
+    SegmentId, ShardId, Tagged, truncate_to_micros,
 };
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::ShardMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ShardCommand, ShardReplica, command::encode_value};
+use crate::{Cutover, ShardCommand, ShardReplica, command::encode_value, split::AppliedCutover};
 
 /// The variant indexes of `ShardCommand::Write` and `ShardCommand::TryWrite`.
 const WRITE_VARIANT_INDEXES: [u8; 2] = [0, 4];
@@ -59,6 +59,40 @@ impl ArchiveChange {
         }
         MapVersion::default()
     }
+}
+
+/// Returns the cursor of a parent after the entry `log_index`, which is its first with `cutover`.
+pub(crate) fn mark_cutover(
+    cursor: Option<ArchiveCursor>,
+    log_index: u64,
+    cutover: Cutover,
+) -> Option<ArchiveCursor> {
+    let cursor = cursor.filter(|cursor| cursor.cutover.is_none() && cutover.child_count > 0)?;
+    Some(ArchiveCursor {
+        cutover: Some(ChainCutover {
+            log_index,
+            children: ChildChains::new(cursor.chain_id, log_index, cutover.child_count),
+        }),
+        ..cursor
+    })
+}
+
+/// Returns the cursor with which all replicas of the child `shard_id` start.
+pub(crate) fn derive_child_cursor(
+    applied: AppliedCutover,
+    shard_id: ShardId,
+) -> Option<ArchiveCursor> {
+    let parent = applied.archive_cursor?;
+    let children = parent.cutover?.children;
+    Some(ArchiveCursor {
+        chain_id: children.compute_chain_id(shard_id.0 % children.count),
+        start_version: applied.cutover.switched_version,
+        segment_id: SegmentId(0),
+        idle_segment_id: None,
+        log_index: 0,
+        cutover: None,
+        ..parent
+    })
 }
 
 /// Follows the encoded command in the log of a collection that has a backup schedule.
@@ -153,6 +187,7 @@ impl ShardReplica {
                         segment_id: SegmentId(0),
                         idle_segment_id: None,
                         log_index: 0,
+                        cutover: None,
                         end_time: truncate_to_micros(runtime.get_unix_time()),
                     },
                     minimum_map_version: schedule.created_version,

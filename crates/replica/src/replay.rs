@@ -1,15 +1,20 @@
 //! Applies a stored log to a store that belongs to no running group.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::{Error, MapVersion, Result};
 use liveshard_replication::{CommandFilter, InitialState, OrphanLog, StateMachine};
 use liveshard_storage::{Checkpoint, ReplicaStore, View};
+use tokio::sync::SetOnce;
 
 use crate::{
-    ChildStore, checkpoint_state::CheckpointState, restore_state::RestoreState,
-    shard_replica::load_state, state_machine::ShardStateMachine,
+    ChildStore,
+    checkpoint_state::CheckpointState,
+    restore_state::RestoreState,
+    shard_replica::{find_max_version, load_state},
+    split::{SCANNED_BATCH_POINT_COUNT, delete_points},
+    state_machine::ShardStateMachine,
 };
 
 pub struct Replay {
@@ -67,9 +72,44 @@ impl Replayer {
         (self.machine)
             .execute_command(index, command, stamp.is_some())
             .await?;
-        self.log_index = index;
+        self.log_index = self.log_index.max(index);
         self.command_count += 1;
         Ok(true)
+    }
+
+    /// Deletes the points whose id hashes are outside `hashes`.
+    pub async fn retain_range(&mut self, hashes: RangeInclusive<u64>) -> Result<()> {
+        self.machine.publish_state();
+        let (store, view) = (self.get_store(), self.get_store().load_view());
+        let mut start_id = None;
+        loop {
+            let points = view
+                .iterate_points(start_id)
+                .take(SCANNED_BATCH_POINT_COUNT + 1);
+            let mut ids = Vec::from_iter(points.map(|(id, _)| id));
+            start_id = (ids.len() > SCANNED_BATCH_POINT_COUNT)
+                .then(|| ids.remove(SCANNED_BATCH_POINT_COUNT));
+            ids.retain(|id| !hashes.contains(&id.compute_hash()));
+            delete_points(store, view.get_log_index(), ids).await?;
+            if start_id.is_none() {
+                return Ok(());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Gives a parent that has applied its cutover the state with which the log of a child begins. Call
+    /// it after `retain_range`. Returns the filter of that log.
+    pub async fn enter_child(&mut self) -> Result<CommandFilter> {
+        let applied = (self.machine.0.cutover.lock().take())
+            .ok_or_else(|| Error::Internal("the log of a split's parent has no cutover".into()))?;
+        let offset = (applied.point_version).max(find_max_version(self.get_store()).await);
+        delete_points(self.get_store(), offset, Vec::new()).await?;
+        let state = Arc::get_mut(&mut self.machine.0).expect("no group shares the state");
+        state.version_offset = SetOnce::new_with(Some(offset));
+        state.minimum_map_version = applied.cutover.split_id.0.into();
+        state.restore_state = RestoreState::Written.into();
+        Ok(CommandFilter::default())
     }
 
     /// Saves the applied commands. More may follow.

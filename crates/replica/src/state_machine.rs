@@ -20,6 +20,7 @@ use tokio::sync::SetOnce;
 
 use crate::{
     ArchiveChange, CommandStamp, Cutover, ShardCommand, ShardResponse,
+    archive::mark_cutover,
     checkpoint_state::{CheckpointState, TaggedShardFields},
     restore_state::RestoreState,
     snapshot_hashes::SnapshotHashes,
@@ -79,11 +80,13 @@ impl ShardState {
     /// Only the first entry of a split counts, so all its children get the same version offset.
     fn apply_cutover(&self, index: u64, cutover: Cutover) {
         (self.minimum_map_version).fetch_max(cutover.switched_version.0, SeqCst);
-        // Later writes are in other logs, so the chain must not claim any later time.
-        *self.archive_cursor.lock() = None;
         let mut applied = self.cutover.lock();
         if applied.is_none_or(|applied| applied.cutover.split_id < cutover.split_id) {
+            // Later writes are in other logs, so the chain must not claim any later time.
+            let mut archive_cursor = self.archive_cursor.lock();
+            *archive_cursor = mark_cutover(*archive_cursor, index, cutover);
             *applied = Some(AppliedCutover {
+                archive_cursor: *archive_cursor,
                 cutover,
                 point_version: self.to_point_version(index),
             });

@@ -179,6 +179,9 @@ impl Applier {
     }
 
     fn start_checkpoint(&mut self) {
+        // The child of a split gets its cursor outside a batch.
+        let archived_index = self.state_machine.get_archived_index();
+        (self.group.0.driver.lock().retention).set_archived_index(archived_index);
         let index = self.state.applied_id.index;
         let replication_state = self
             .state

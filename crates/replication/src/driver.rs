@@ -326,7 +326,7 @@ impl Group {
         self.0.apply_progressed.notify_waiters();
         self.step_driver(|driver| {
             driver.raft.set_applied_index(state.applied_id.index);
-            driver.retention.archived_index = archived_index;
+            driver.retention.set_archived_index(archived_index);
             if driver.applied_configuration.id != state.configuration.id {
                 driver.applied_configuration = state.configuration.clone();
             }

@@ -148,7 +148,7 @@ impl Replication {
             && !context.watermarks.is_replica_intact(replica_id);
         let restrictions = Restrictions::new(stored.restrictions, may_lack_restriction);
         let mut driver = Driver::new(raft, restrictions, &stored.state, stored.checkpoint_index);
-        driver.retention.archived_index = state_machine.get_archived_index();
+        (driver.retention).set_archived_index(state_machine.get_archived_index());
         driver.is_growth = state_machine.get_growth_predicate();
         let group = Group::new(member, context.clone(), driver);
         let is_metadata =

@@ -5,21 +5,30 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::future::join_all;
 use liveshard_raft::AUDIT_INTERVAL;
 use liveshard_wal::find_first_index;
+use tokio::time::Instant;
 
 use crate::{Group, Replication};
 
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A full disk retains entries for an archive only while that advances this often.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) struct Retention {
     /// The index of the last durable checkpoint.
     pub checkpoint_index: Option<u64>,
     /// An applied index that the next checkpoint must cover.
     pub requested_index: Option<u64>,
-    /// From `StateMachine::get_archived_index`.
-    pub archived_index: Option<u64>,
+    /// From `StateMachine::get_archived_index`, with the time of its last change.
+    pub archived_index: Option<(u64, Instant)>,
 }
 
 impl Retention {
+    pub fn set_archived_index(&mut self, index: Option<u64>) {
+        if self.archived_index.map(|(index, _)| index) != index {
+            self.archived_index = index.map(|index| (index, Instant::now()));
+        }
+    }
+
     pub fn is_checkpoint_requested(&self) -> bool {
         self.requested_index > self.checkpoint_index
     }
@@ -133,7 +142,12 @@ impl Group {
                     <= limit_bytes
             });
             let index = match driver.retention.archived_index {
-                Some(archived_index) if archived_index < index => {
+                Some((archived_index, time))
+                    if has_full_disk && time.elapsed() < ARCHIVE_TIMEOUT =>
+                {
+                    index.min(archived_index)
+                }
+                Some((archived_index, _)) if archived_index < index => {
                     index.min(archived_index.max(find_index_over_budget()))
                 }
                 _ => index,

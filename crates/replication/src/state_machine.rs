@@ -38,7 +38,7 @@ pub trait StateMachine: Send + 'static {
     }
 
     /// Returns the index after which the group retains its log for an archive, within the budget of
-    /// `ReplicationOptions::transfer_retention_bytes`. Polled after each batch.
+    /// `ReplicationOptions::transfer_retention_bytes`. Polled after each batch and before each checkpoint.
     fn get_archived_index(&self) -> Option<u64> {
         None
     }

@@ -37,7 +37,7 @@ mod unlogged_transfers;
 mod write_limits;
 
 pub use chunk_source::{ChunkSource, stream_chunks};
-pub use log_replay::ArchivedLog;
+pub use log_replay::{ArchivedLog, ShardLog};
 pub use reconciler::Reconciler;
 pub use snapshot_sources::{ShardSnapshot, SnapshotSources};
 pub use write_limits::WriteLimits;

@@ -3,6 +3,7 @@
 //! `journal/decisions/point-in-time-restore.md`.
 
 use std::{
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -11,7 +12,7 @@ use std::{
 use futures::{TryStreamExt, stream::BoxStream};
 use liveshard_model::{Error, Result, ShardSchema};
 use liveshard_replica::{Replay, Replayer};
-use liveshard_replication::LoggedCommand;
+use liveshard_replication::{CommandFilter, LoggedCommand};
 use liveshard_runtime::{Runtime, SpacePurpose};
 use liveshard_storage::{
     Checkpoint, FileDescriptor, MANIFEST_FILE_NAME, Manifest, ReplicaStore, StorageContext,
@@ -23,8 +24,16 @@ pub struct ArchivedLog {
     pub end_time: Duration,
     /// The vector columns at `end_time`, if they had ever changed.
     pub shard_schema: Option<ShardSchema>,
-    /// The approximate size of the buffers of `segments`.
+    /// The approximate size of the buffers of one log.
     pub memory_bytes: u64,
+    /// The id hashes of the restored shard.
+    pub hashes: RangeInclusive<u64>,
+    /// The log of the backup's shard, and then that of its child after each split.
+    pub logs: Vec<ShardLog>,
+}
+
+pub struct ShardLog {
+    pub hashes: RangeInclusive<u64>,
     pub segments: BoxStream<'static, Result<Vec<LoggedCommand>>>,
 }
 
@@ -46,7 +55,7 @@ pub(crate) async fn replay_archived_log(
     (disk.write_atomically(&directory.join(MANIFEST_FILE_NAME), manifest.to_bytes())).await?;
 
     let mut replayer = Replayer::new(ReplicaStore::open(&storage, &directory).await?).await?;
-    let result = apply_log(runtime, &mut replayer, log).await;
+    let result = apply_logs(runtime, &mut replayer, log).await;
     replayer.get_store().close_store().await;
     let Replay {
         command_count,
@@ -62,13 +71,41 @@ pub(crate) async fn replay_archived_log(
     Ok(checkpoint)
 }
 
-async fn apply_log(
+/// A parent is replayed with all its points, because any of them can decide the outcome of a write.
+async fn apply_logs(
     runtime: &Runtime,
     replayer: &mut Replayer,
-    mut log: ArchivedLog,
+    log: ArchivedLog,
 ) -> Result<Replay> {
-    let mut filter = replayer.create_filter()?;
-    'segments: while let Some(commands) = log.segments.try_next().await? {
+    let (mut filter, mut current_hashes) = (replayer.create_filter()?, None);
+    for ShardLog { hashes, segments } in log.logs {
+        if current_hashes.replace(hashes.clone()).is_some() {
+            replayer.retain_range(hashes).await?;
+            filter = replayer.enter_child().await?;
+        }
+        if !apply_segments(runtime, replayer, &mut filter, segments, log.end_time).await? {
+            break;
+        }
+    }
+    if current_hashes.as_ref() != Some(&log.hashes) {
+        replayer.retain_range(log.hashes).await?;
+    }
+    // Shards log a change of the schema at different times.
+    if let Some(schema) = &log.shard_schema {
+        replayer.get_store().apply_schema(schema);
+    }
+    replayer.write_checkpoint().await
+}
+
+/// Returns false if it has stopped at a command after `end_time`.
+async fn apply_segments(
+    runtime: &Runtime,
+    replayer: &mut Replayer,
+    filter: &mut CommandFilter,
+    mut segments: BoxStream<'static, Result<Vec<LoggedCommand>>>,
+    end_time: Duration,
+) -> Result<bool> {
+    while let Some(commands) = segments.try_next().await? {
         runtime.pass_failpoint("restore.replay_segment").await;
         // A write waits for disk space without a timeout, and takes the memory that it needs.
         let byte_count = commands.iter().map(|logged| logged.command.len() as u64);
@@ -81,9 +118,9 @@ async fn apply_log(
         }
         for logged in commands {
             if filter.admit_command(&logged)
-                && !(replayer.apply_command(logged.index, logged.command, log.end_time)).await?
+                && !(replayer.apply_command(logged.index, logged.command, end_time)).await?
             {
-                break 'segments;
+                return Ok(false);
             }
             tokio::task::yield_now().await;
         }
@@ -92,11 +129,7 @@ async fn apply_log(
             replayer.write_checkpoint().await?;
         }
     }
-    // Shards log a change of the schema at different times.
-    if let Some(schema) = &log.shard_schema {
-        replayer.get_store().apply_schema(schema);
-    }
-    replayer.write_checkpoint().await
+    Ok(true)
 }
 
 async fn move_files(

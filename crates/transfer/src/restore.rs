@@ -3,7 +3,7 @@
 //! The replica has its own id and directories, and no group runs on them. If the restore completes,
 //! a supervisor opens them. If it is aborted, they are deleted like those of any retired replica.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use liveshard_model::{
     ClusterVersion, Error, ReplicaId, Result, ShardId, format::has_positional_encoding,
@@ -127,13 +127,12 @@ impl RestoreInstaller {
             Err(Error::NotFound(_)) => {}
             result => return result,
         }
-        // Only these three steps are cancelled, so no rename can overlap the start of the supervisor.
+        // Only these two steps are cancelled, so no rename can overlap the start of the supervisor.
         let manifest = self
             .run_while_undecided(self.stage_files(is_source_unavailable, resources))
             .await?;
-        let manifest = (self.run_while_undecided(self.validate_content(manifest))).await?;
         let (manifest, _replayed_checkpoint) =
-            (self.run_while_undecided(self.replay_log(manifest, resources))).await?;
+            (self.run_while_undecided(self.prepare_content(manifest, resources))).await?;
         let manifest = self.bind_schema(manifest)?;
         let continues_versions = (self.context.cluster.load_map()).continues_point_versions(self.restore.id)
             // Tests need the groups that a restore below cluster version 3 has founded.
@@ -205,16 +204,19 @@ impl RestoreInstaller {
         Ok(manifest)
     }
 
-    /// Changes nothing unless the restore is to a time. The checkpoint retains the result's codebooks.
-    async fn replay_log(
+    /// Validates the staged files. A restore to a time also replays its log, and gets the checkpoint that
+    /// retains the result's codebooks.
+    async fn prepare_content(
         &self,
         manifest: Manifest,
         resources: &mut Resources,
     ) -> Result<(Manifest, Option<Arc<Checkpoint>>)> {
         let (context, contents) = (&self.context, &self.restore.contents);
         let Some(log) = (context.snapshot_sources.open_log(contents, self.shard_id)).await? else {
-            return Ok((manifest, None));
+            return Ok((self.validate_content(manifest, None).await?, None));
         };
+        let hashes = log.logs.first().map(|log| log.hashes.clone());
+        let manifest = self.validate_content(manifest, hashes).await?;
         let memory = &context.backup_store_permits.restore_memory;
         let _memory = memory
             .reserve_bytes(log.memory_bytes.max(DOWNLOAD_MEMORY_BYTES))
@@ -228,7 +230,7 @@ impl RestoreInstaller {
             .spawn_task_on(Executor::Bulk, replay.in_current_span()))
         .await?;
         let manifest = self
-            .validate_content(checkpoint.get_manifest().clone())
+            .validate_content(checkpoint.get_manifest().clone(), None)
             .await?;
         resources.point_memory = Some(manifest.reserve_point_memory(&context.storage)?);
         Ok((manifest, Some(checkpoint)))
@@ -245,7 +247,12 @@ impl RestoreInstaller {
     }
 
     /// Runs before the commit, because a restore can complete without the report of this replica.
-    async fn validate_content(&self, manifest: Manifest) -> Result<Manifest> {
+    /// `id_hashes` defaults to those of the restored shard.
+    async fn validate_content(
+        &self,
+        manifest: Manifest,
+        id_hashes: Option<RangeInclusive<u64>>,
+    ) -> Result<Manifest> {
         let (context, contents) = (&self.context, &self.restore.contents);
         // The cluster's own replicas have written a published snapshot.
         if let FileLocation::Snapshot { id, .. } = &contents.location
@@ -260,7 +267,7 @@ impl RestoreInstaller {
             self.staging.get_directory(),
             manifest,
             &codebook_hashes,
-            Shard::compute_hash_range(self.shard_id, shard_count),
+            id_hashes.unwrap_or_else(|| Shard::compute_hash_range(self.shard_id, shard_count)),
         )
         .await
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_model::{ArchiveId, ChainId, ClusterId, Result, SegmentId};
+use liveshard_model::{ArchiveId, ChainId, ChildChains, ClusterId, Result, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use crate::BackupStore;
@@ -28,6 +28,19 @@ pub struct ChainLink {
     /// The segments through this one have the hash of the shard's manifest, so no other fork of the
     /// chain continues the backup.
     pub anchor_id: SegmentId,
+}
+
+impl ChainLink {
+    /// Returns the links from the cutover of a split to the chains of its children.
+    pub(super) fn list_child_links(children: ChildChains) -> Vec<Self> {
+        let create_link = |child_index| Self {
+            chain_id: children.compute_chain_id(child_index),
+            start_id: SegmentId(0),
+            start_time: Duration::ZERO,
+            anchor_id: SegmentId(0),
+        };
+        (0..children.count).map(create_link).collect()
+    }
 }
 
 #[derive(Clone, Debug)]

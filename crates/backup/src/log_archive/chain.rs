@@ -3,12 +3,12 @@
 
 use std::{collections::BTreeMap, iter::successors, time::Duration};
 
-use liveshard_model::{ArchiveId, Result, SegmentId};
+use liveshard_model::{ArchiveId, ChildChains, Result, SegmentId};
 
 use super::{ChainLink, SegmentKey, SegmentKind};
 use crate::BackupStore;
 
-pub struct Chain {
+pub(super) struct Chain {
     segments: BTreeMap<SegmentId, SegmentKey>,
     pub(super) max_segment_bytes: u64,
 }
@@ -71,7 +71,17 @@ impl Chain {
         Some(path)
     }
 
-    /// Returns, for each of `links`, the latest time that a replay can reach.
+    /// Returns the segments after the backup of `link` through the cutover of a split, if there is one.
+    pub(super) fn find_split(&self, link: ChainLink) -> Option<(Vec<SegmentKey>, ChildChains)> {
+        let splits = self.segments.values().filter_map(|key| match key.kind {
+            SegmentKind::Split(children) => Some((self.trace_path(link, key.id)?, children, key)),
+            _ => None,
+        });
+        let (path, children, _) = splits.max_by_key(|(_, _, key)| key.end_time)?;
+        Some((path, children))
+    }
+
+    /// Returns, for each of `links`, the latest time that a replay can reach within this chain.
     pub(super) fn find_end_times(&self, links: &[ChainLink]) -> Vec<Option<Duration>> {
         let mut keys = Vec::from_iter(self.segments.values());
         keys.sort_by_key(|key| std::cmp::Reverse(key.end_time));

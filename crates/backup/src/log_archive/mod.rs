@@ -10,10 +10,12 @@ mod segment;
 mod windows;
 
 pub use base::{ArchiveBase, ChainLink, ScheduledBackup};
-pub use chain::Chain;
+use chain::Chain;
 pub use replay::LogReplay;
 pub use segment::{SegmentKey, SegmentKind};
-pub use windows::{compute_windows, merge_windows};
+pub use windows::{compute_windows, merge_windows, reaches_cursors};
 
+/// Each split at least doubles the number of shards. The limit ends a cycle of forged names.
+const MAX_SPLIT_COUNT: u32 = liveshard_shard_map::MAX_SHARD_COUNT.ilog2();
 /// The number of chains whose listings are held at once.
 const PARALLEL_CHAIN_COUNT: usize = 8;

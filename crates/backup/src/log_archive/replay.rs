@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use liveshard_model::{
     ArchiveId, ConfigRecord, Error, Result, SegmentId, ShardId, ShardSchema, format_unix_time,
 };
 use liveshard_replica::CommandKind;
 use liveshard_runtime::{Backoff, Executor, Runtime};
-use liveshard_transfer::ArchivedLog;
+use liveshard_shard_map::{MAX_SHARD_COUNT, Shard};
+use liveshard_transfer::{ArchivedLog, ShardLog};
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, ChainLink, PARALLEL_CHAIN_COUNT, SegmentKey, SegmentKind};
@@ -26,8 +27,35 @@ pub struct LogReplay {
     archive_id: ArchiveId,
     end_time: Duration,
     shard_schema: Option<ShardSchema>,
-    /// Indexed by `ShardId`. The last segment is fixed, so that all founders read the same fork.
-    ranges: Vec<(ChainLink, SegmentId)>,
+    /// Indexed by the `ShardId` of the target. Each range but the first follows a split.
+    ranges: Vec<Vec<ChainRange>>,
+}
+
+/// It is stored by name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct ChainRange {
+    link: ChainLink,
+    /// It is fixed, so that all founders read the same fork.
+    last_id: SegmentId,
+    /// That of the collection whose shard has logged the range.
+    shard_count: u32,
+}
+
+/// The ranges that take one shard of a backup to a time.
+struct ShardPlan {
+    /// One path for each shard that has descended from it by that time, in the order of their hash ranges.
+    paths: Vec<Vec<ChainRange>>,
+    record: Option<ConfigRecord>,
+}
+
+/// Returns the record of the later state. The parent of a split keeps its parameters in later maps.
+fn select_later_record(records: [Option<ConfigRecord>; 2]) -> Option<ConfigRecord> {
+    (records.into_iter().flatten())
+        .max_by_key(|record| (record.config.shard_count, record.map_version))
+}
+
+fn get_shard_count(path: &[ChainRange]) -> u32 {
+    path.last().expect("a path has a range").shard_count
 }
 
 impl BackupStore {
@@ -42,27 +70,21 @@ impl BackupStore {
             .base
             .zip(plan.config_record)
             .ok_or_else(|| Error::Internal(format!("Backup `{}` has no log archive", plan.name)))?;
-        let shard_plans = stream::iter(base.links).map(|link| async move {
-            let chain = Chain::from_store(self, base.archive_id, link).await?;
-            let Some(path) = chain.select_path(link, time) else {
-                return Ok::<_, Error>(None);
-            };
-            let last_id = path.last().map_or(link.start_id, |key| key.id);
-            let record = self.find_config_record(path, time).await?;
-            Ok(Some(((link, last_id), record)))
-        });
-        let mut shard_plans = shard_plans.buffered(PARALLEL_CHAIN_COUNT);
-        let (mut record, mut ranges) = (base_record.clone(), Vec::new());
-        while let Some(shard_plan) = shard_plans.try_next().await? {
-            let Some((range, shard_record)) = shard_plan else {
-                return Ok(None);
-            };
-            ranges.push(range);
-            if let Some(later) = shard_record.filter(|later| later.map_version > record.map_version)
-            {
-                record = later;
-            }
-        }
+        let base_shard_count = base.links.len() as u32;
+        let shards = self.plan_shards(base.archive_id, base.links, base_shard_count, time);
+        let Some(ShardPlan { paths, record }) = shards.await? else {
+            return Ok(None);
+        };
+        let mut record = select_later_record([Some(base_record.clone()), record])
+            .expect("the backup has a record");
+        // Around a cutover, only some shards need their children.
+        let shard_count = paths.iter().map(|path| get_shard_count(path)).max();
+        let shard_count = shard_count.unwrap_or_default();
+        let ranges = Vec::from_iter(paths.into_iter().flat_map(|path| {
+            let copy_count = shard_count / get_shard_count(&path);
+            std::iter::repeat_n(path, copy_count as usize)
+        }));
+        record.config.shard_count = shard_count;
 
         let mut index = plan.index;
         index.codebooks.retain(|name, _| {
@@ -72,6 +94,12 @@ impl BackupStore {
             });
             record.config.vectors.contains_key(name) && version == base_version
         });
+        let copy_count = shard_count / base_shard_count.max(1);
+        let manifests = (0..shard_count).map(|id| {
+            let file = index.require_manifest_file(ShardId(id / copy_count))?;
+            Ok((ShardId(id), file.clone()))
+        });
+        index.manifests = manifests.collect::<Result<_>>()?;
         index.config = record.config;
         index.replay = Some(LogReplay {
             archive_id: base.archive_id,
@@ -82,24 +110,82 @@ impl BackupStore {
         Ok(Some(index))
     }
 
+    /// Concatenates the plans of `links`, which are shards of a collection with `shard_count` shards.
+    fn plan_shards(
+        &self,
+        archive_id: ArchiveId,
+        links: Vec<ChainLink>,
+        shard_count: u32,
+        time: Duration,
+    ) -> BoxFuture<'_, Result<Option<ShardPlan>>> {
+        Box::pin(async move {
+            let plans = stream::iter(links)
+                .map(|link| self.plan_shard(archive_id, link, shard_count, time));
+            let mut plans = plans.buffered(PARALLEL_CHAIN_COUNT);
+            let (mut paths, mut record) = (Vec::new(), None);
+            while let Some(plan) = plans.try_next().await? {
+                let Some(plan) = plan else {
+                    return Ok(None);
+                };
+                paths.extend(plan.paths);
+                record = select_later_record([record, plan.record]);
+            }
+            Ok(Some(ShardPlan { paths, record }))
+        })
+    }
+
+    async fn plan_shard(
+        &self,
+        archive_id: ArchiveId,
+        link: ChainLink,
+        shard_count: u32,
+        time: Duration,
+    ) -> Result<Option<ShardPlan>> {
+        let chain = Chain::from_store(self, archive_id, link).await?;
+        let (keys, children) = match (chain.select_path(link, time), chain.find_split(link)) {
+            (Some(keys), _) => (keys, None),
+            (None, Some((keys, children))) if shard_count * children.count <= MAX_SHARD_COUNT => {
+                (keys, Some(children))
+            }
+            (None, _) => return Ok(None),
+        };
+        drop(chain);
+        let range = ChainRange {
+            link,
+            last_id: keys.last().map_or(link.start_id, |key| key.id),
+            shard_count,
+        };
+        let record = self.find_config_record(keys, time).await?;
+        let Some(children) = children else {
+            let paths = vec![vec![range]];
+            return Ok(Some(ShardPlan { paths, record }));
+        };
+        let links = ChainLink::list_child_links(children);
+        let plan = self.plan_shards(archive_id, links, shard_count * children.count, time);
+        Ok(plan.await?.map(|mut plan| {
+            plan.paths.iter_mut().for_each(|path| path.insert(0, range));
+            plan.record = select_later_record([record, plan.record]);
+            plan
+        }))
+    }
+
     /// Returns the record of the latest map among those from `time` or earlier.
     async fn find_config_record(
         &self,
         path: Vec<SegmentKey>,
         time: Duration,
     ) -> Result<Option<ConfigRecord>> {
-        let mut latest = None::<ConfigRecord>;
+        let mut latest = None;
         for key in path {
-            if key.kind != SegmentKind::Config {
+            if !matches!(key.kind, SegmentKind::Config | SegmentKind::Split(_)) {
                 continue;
             }
             for logged in self.read_segment(key).await? {
                 if let CommandKind::ConfigChange(record) =
                     CommandKind::from_command(&logged.command)
                     && record.time <= time
-                    && (latest.as_ref()).is_none_or(|other| other.map_version < record.map_version)
                 {
-                    latest = Some(*record);
+                    latest = select_later_record([latest, Some(*record)]);
                 }
             }
         }
@@ -118,26 +204,38 @@ impl BackupStore {
                 format_unix_time(replay.end_time)
             ))
         };
-        let &(link, last_id) = (replay.ranges.get(shard_id.0 as usize)).ok_or_else(create_error)?;
-        let chain = Chain::from_store(self, replay.archive_id, link).await?;
-        let path = chain.trace_path(link, last_id).ok_or_else(create_error)?;
-        let (store, runtime) = (self.clone(), runtime.clone());
-        // Tasks keep reading while the caller applies a segment.
-        let reads = stream::iter(path).map(move |key| {
-            let store = store.clone();
-            runtime.spawn_task_on(Executor::Bulk, async move {
-                let is_transient = |error: &Error| matches!(error, Error::Unavailable(_));
-                (READ_BACKOFF.retry_operation(|| store.read_segment(key), is_transient)).await
-            })
-        });
-        let segment_bytes = chain.max_segment_bytes.max(1);
-        let segment_count = (READ_AHEAD_BYTES / segment_bytes).clamp(1, MAX_PARALLEL_SEGMENT_COUNT);
-        Ok(ArchivedLog {
+        let ranges = (replay.ranges.get(shard_id.0 as usize)).ok_or_else(create_error)?;
+        let target_count = replay.ranges.len() as u32;
+        let (mut logs, mut memory_bytes) = (Vec::new(), 0);
+        for range in ranges {
+            let chain = Chain::from_store(self, replay.archive_id, range.link).await?;
+            let keys = (chain.trace_path(range.link, range.last_id)).ok_or_else(create_error)?;
+            let segment_bytes = chain.max_segment_bytes.max(1);
+            let segment_count =
+                (READ_AHEAD_BYTES / segment_bytes).clamp(1, MAX_PARALLEL_SEGMENT_COUNT);
             // The segment that is being applied is held both encoded and decoded.
-            memory_bytes: (segment_count + 2) * segment_bytes,
+            memory_bytes = memory_bytes.max((segment_count + 2) * segment_bytes);
+            let (store, runtime) = (self.clone(), runtime.clone());
+            // Tasks keep reading while the caller applies a segment.
+            let reads = stream::iter(keys).map(move |key| {
+                let store = store.clone();
+                runtime.spawn_task_on(Executor::Bulk, async move {
+                    let is_transient = |error: &Error| matches!(error, Error::Unavailable(_));
+                    (READ_BACKOFF.retry_operation(|| store.read_segment(key), is_transient)).await
+                })
+            });
+            let ancestor_id = ShardId(shard_id.0 * range.shard_count / target_count);
+            logs.push(ShardLog {
+                hashes: Shard::compute_hash_range(ancestor_id, range.shard_count),
+                segments: reads.buffered(segment_count as usize).boxed(),
+            });
+        }
+        Ok(ArchivedLog {
+            memory_bytes,
             end_time: replay.end_time,
             shard_schema: replay.shard_schema,
-            segments: reads.buffered(segment_count as usize).boxed(),
+            hashes: Shard::compute_hash_range(shard_id, target_count),
+            logs,
         })
     }
 }

@@ -4,9 +4,10 @@ use std::{future::ready, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
-use liveshard_model::{ArchiveId, ChainId, Error, Result, SegmentId};
+use liveshard_model::{ArchiveId, ChainId, ChildChains, Error, Result, SegmentId};
 use liveshard_replication::LoggedCommand;
 use liveshard_runtime::FileFormat;
+use liveshard_shard_map::MAX_SHARD_COUNT;
 use object_store::{ObjectStoreExt, path::Path};
 
 use crate::{BackupStore, store::convert_error};
@@ -25,13 +26,34 @@ pub enum SegmentKind {
     Commands,
     /// One of its commands has a `ConfigRecord`.
     Config,
+    /// It ends with the cutover of a split, has no successor, and may have a `ConfigRecord`.
+    Split(ChildChains),
 }
 
-const EXTENSIONS: [(SegmentKind, &str); 3] = [
-    (SegmentKind::Idle, "idle"),
-    (SegmentKind::Commands, "commands"),
-    (SegmentKind::Config, "config"),
-];
+impl SegmentKind {
+    fn to_extension(self) -> String {
+        match self {
+            Self::Idle => "idle".into(),
+            Self::Commands => "commands".into(),
+            Self::Config => "config".into(),
+            Self::Split(ChildChains { seed, count }) => format!("split_{count}_{seed:016x}"),
+        }
+    }
+
+    fn from_extension(extension: &str) -> Option<Self> {
+        Some(match Vec::from_iter(extension.split('_'))[..] {
+            ["idle"] => Self::Idle,
+            ["commands"] => Self::Commands,
+            ["config"] => Self::Config,
+            ["split", count, seed] => Self::Split(ChildChains {
+                seed: u64::from_str_radix(seed, 16).ok()?,
+                count: (count.parse().ok())
+                    .filter(|count| (2..=MAX_SHARD_COUNT).contains(count))?,
+            }),
+            _ => return None,
+        })
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentKey {
@@ -58,9 +80,7 @@ fn format_time(time: Duration) -> String {
 
 impl SegmentKey {
     fn to_path(self) -> Path {
-        let mut extensions = EXTENSIONS.iter();
-        let (_, extension) =
-            (extensions.find(|(kind, _)| *kind == self.kind)).expect("each kind has an extension");
+        let extension = self.kind.to_extension();
         get_chain_path(self.archive_id, self.chain_id).join(format!(
             "{}-{:016x}-{:016x}.{extension}",
             format_time(self.end_time),
@@ -81,7 +101,7 @@ impl SegmentKey {
             end_time: Duration::from_micros(micros.parse().ok()?),
             id: SegmentId(parse_id(id)?),
             previous_id: SegmentId(parse_id(previous_id)?),
-            kind: EXTENSIONS.iter().find(|(_, name)| *name == extension)?.0,
+            kind: SegmentKind::from_extension(extension)?,
         })
     }
 
@@ -174,6 +194,12 @@ mod tests {
                     00000000000001000002-000000000000000c-0000000000000000.config";
         assert_eq!(key.to_path().as_ref(), path);
         assert_eq!(SegmentKey::from_path(&path.into()), Some(key));
+        let kind = SegmentKind::Split(ChildChains { seed: 1, count: 2 });
+        assert_eq!(kind.to_extension(), "split_2_0000000000000001");
+        assert_eq!(
+            SegmentKind::from_extension(&kind.to_extension()),
+            Some(kind)
+        );
         // The index, the request id with its four fields, and the command.
         let commands_bytes = [1, 7, 1, 2, 3, 4, 5, 2, 0xaa, 0xbb];
         let commands: Vec<LoggedCommand> = postcard::from_bytes(&commands_bytes).unwrap();

@@ -7,21 +7,22 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{Error, PointChange, PointId, Result, SplitId, Tagged};
+use liveshard_model::{Error, PointChange, PointId, Result, ShardId, SplitId, Tagged};
 use liveshard_runtime::Executor;
-use liveshard_storage::{Checkpoint, ShardWrite, WriteOutcome};
+use liveshard_storage::{Checkpoint, ReplicaStore, ShardWrite, WriteOutcome};
 use tokio::time::sleep;
 
 use super::{ChildStore, feed::CommandFeed};
 use crate::{
     ShardCommand, ShardReplica,
+    archive::derive_child_cursor,
     checkpoint_state::CheckpointState,
     shard_replica::find_max_version,
     state_machine::{DECODING_COST_NS_PER_BYTE, mark_versions_as_unique},
 };
 
 /// The writes of the parent wait for the deletions among this many points.
-const SCANNED_BATCH_POINT_COUNT: usize = 1024;
+pub(crate) const SCANNED_BATCH_POINT_COUNT: usize = 1024;
 const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// A checkpoint of a running parent, and the commands that follow it.
@@ -141,7 +142,7 @@ impl Derivation {
             let max_version = points.iter().map(|&(_, row)| view.get_version(row)).max();
             let ids = (points.iter().map(|&(id, _)| id))
                 .filter(|id| !hashes.contains(&id.compute_hash()));
-            delete_points(&child, view.get_log_index(), ids.collect()).await?;
+            delete_points(child.get_store(), view.get_log_index(), ids.collect()).await?;
             Ok::<_, Error>((next_id, points.len() as u64, max_version))
         };
         let runtime = self.child.get_store().get_runtime();
@@ -219,7 +220,7 @@ impl Derivation {
     }
 
     /// Lets the child's group apply its log. Its versions continue above those of the parent.
-    pub async fn finish_child(self) -> Result<()> {
+    pub async fn finish_child(self, shard_id: ShardId) -> Result<()> {
         assert!(!self.has_foreign_points(), "a child shows no foreign point");
         let mut offset = self.cutover_version.expect("the parent has no later write");
         // A restore below cluster version 3 has kept the versions of another log.
@@ -227,8 +228,12 @@ impl Derivation {
             offset = offset.max(find_max_version(self.child.get_store()).await);
         }
         // This gives the view the log index from which the versions continue.
-        delete_points(&self.child, offset, Vec::new()).await?;
+        delete_points(self.child.get_store(), offset, Vec::new()).await?;
         let state = &self.child.0;
+        let applied = *self.parent.state.cutover.lock();
+        *state.archive_cursor.lock() = (applied
+            .filter(|applied| applied.cutover.split_id == self.split_id))
+        .and_then(|applied| derive_child_cursor(applied, shard_id));
         state
             .version_offset
             .set(offset)
@@ -241,13 +246,17 @@ impl Derivation {
     }
 }
 
-async fn delete_points(child: &ChildStore, version: u64, ids: Vec<PointId>) -> Result<()> {
+pub(crate) async fn delete_points(
+    store: &ReplicaStore,
+    version: u64,
+    ids: Vec<PointId>,
+) -> Result<()> {
     let write = ShardWrite::Change {
         ids,
         filter: None,
         change: PointChange::Delete,
     };
-    child.get_store().apply_write(version, write).await?;
-    child.get_store().publish_view();
+    store.apply_write(version, write).await?;
+    store.publish_view();
     Ok(())
 }

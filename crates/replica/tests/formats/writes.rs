@@ -68,6 +68,7 @@ fn commands_have_their_golden_bytes() {
         ShardCommand::Split(Tagged(liveshard_replica::Cutover {
             split_id: MapVersion(9),
             switched_version: MapVersion(10),
+            child_count: 0,
         })),
     ]);
     let names = ["name".into()].into();
@@ -88,7 +89,17 @@ fn archive_changes_and_stamps_have_their_golden_bytes() {
         idle_segment_id: Some(SegmentId(5)),
         log_index: 6,
         end_time: time,
+        cutover: None,
     };
+    let children = ChildChains::new(cursor.chain_id, 11, 2);
+    let cutover = ChainCutover {
+        log_index: 11,
+        children,
+    };
+    assert_golden_value(
+        "chain_cutover",
+        Tagged((cutover, children.compute_chain_id(1))),
+    );
     let changes = [
         ArchiveChange::Start {
             cursor,

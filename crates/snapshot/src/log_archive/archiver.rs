@@ -1,6 +1,10 @@
 //! Advances the archive cursors of the shards that this node leads.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use liveshard_model::{
     ArchiveCursor, ContentHash, Error, GlobalShardId, NodeId, Result, Tagged, truncate_to_micros,
@@ -78,8 +82,8 @@ pub(super) async fn sync_shard(
     if cursor.end_time < request.min_time || request.manifest_hash.is_some() {
         let chain_id = cursor.chain_id;
         cursor = (archiver.run_round(request.key, &mut RoundState::default())).await?;
-        if cursor.chain_id != chain_id {
-            return Err(create_replica_error());
+        if cursor.chain_id != chain_id || cursor.cutover.is_some() {
+            return Err(Error::Unavailable("its log archive has just ended".into()));
         }
     }
     match cursor.end_time >= request.min_time {
@@ -107,17 +111,18 @@ impl Archiver {
     pub async fn archive_shards(self: Arc<Self>) {
         let mut tasks = BTreeMap::new();
         loop {
-            let is_archived = |replica: &ShardReplica| {
-                replica.get_archive_cursor().is_some() && replica.get_group().get_status().is_leader
-            };
-            {
-                let table = self.server.reconciler.load_table();
-                tasks.retain(|key, _| table.get(key).is_some_and(|replica| is_archived(replica)));
-                for (&key, _) in table.iter().filter(|(_, replica)| is_archived(replica)) {
-                    let start_task =
-                        || (self.server.runtime).spawn_task(self.clone().archive_shard(key));
-                    tasks.entry(key).or_insert_with(start_task);
-                }
+            // A cutover restarts the task, so that the parent's last segment does not wait for a round.
+            let keys = BTreeSet::from_iter(
+                (self.server.reconciler.load_table().iter()).filter_map(|(&key, replica)| {
+                    let has_cutover = replica.get_archive_cursor()?.cutover.is_some();
+                    (replica.get_group().get_status().is_leader).then_some((key, has_cutover))
+                }),
+            );
+            tasks.retain(|key, _| keys.contains(key));
+            for (key, has_cutover) in keys {
+                let start_task =
+                    || (self.server.runtime).spawn_task(self.clone().archive_shard(key));
+                tasks.entry((key, has_cutover)).or_insert_with(start_task);
             }
             if tasks.is_empty() {
                 self.server.cluster.wait_for_map(has_schedule).await;
@@ -161,10 +166,18 @@ impl Archiver {
     /// Archives every write that was acknowledged before the call.
     async fn run_round(&self, key: GlobalShardId, state: &mut RoundState) -> Result<ArchiveCursor> {
         let _permit = self.permits.acquire_permit(key).await;
-        let end_time = truncate_to_micros(self.server.runtime.get_unix_time());
+        let now = truncate_to_micros(self.server.runtime.get_unix_time());
         let (replica, mut cursor) = self.read_cursor(key).await?;
-        let last_index = replica.get_group().get_applied_index();
-        if cursor.end_time > end_time + MAX_CLOCK_LEAD {
+        let (last_index, end_time) = match cursor.cutover {
+            // The children have the later writes.
+            Some(cutover) if cursor.log_index >= cutover.log_index => {
+                commit_change(replica.get_group(), ArchiveChange::End(cursor.chain_id)).await?;
+                return Ok(cursor);
+            }
+            Some(cutover) => (cutover.log_index, cursor.end_time),
+            None => (replica.get_group().get_applied_index(), now),
+        };
+        if cursor.end_time > now + MAX_CLOCK_LEAD {
             let cause = "an earlier leader had a later clock";
             return Err(end_chain(replica.get_group(), key, cursor, cause).await);
         }

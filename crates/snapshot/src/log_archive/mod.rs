@@ -10,17 +10,21 @@ mod status;
 mod time_restore;
 mod uploader;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub(crate) use cursors::{create_base, sync_collection};
 use liveshard_routing::register_handler;
-use liveshard_shard_map::ShardMap;
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{ShardMap, SplitStage};
 pub(crate) use requests::release_archive;
 pub use requests::{flush_archive, remove_schedule, set_schedule};
 pub use status::describe_schedules;
 pub use time_restore::{list_restore_windows, restore_to_time};
 
 use crate::{SnapshotCoordinator, SnapshotServer};
+
+/// Outlasts the upload of the last segments of a split's parents.
+const SPLIT_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(5));
 
 pub(crate) fn start_archive_tasks(
     server: &Arc<SnapshotServer>,
@@ -40,4 +44,11 @@ pub(crate) fn start_archive_tasks(
 
 fn has_schedule(map: &ShardMap) -> bool {
     (map.collections.values()).any(|collection| collection.backup_schedule.is_some())
+}
+
+/// Whether the name has just been bound to the children of a split, whose parents may still be archived.
+fn is_split_finishing(map: &ShardMap, collection_name: &str) -> bool {
+    (map.resolve_name(collection_name))
+        .and_then(|collection| map.find_split(collection.id))
+        .is_some_and(|split| matches!(split.stage, SplitStage::Finishing { .. }))
 }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_backup::{
-    ArchiveBase, BackupStore, Chain, ScheduledBackup, compute_windows, merge_windows,
+    ArchiveBase, BackupStore, ScheduledBackup, compute_windows, merge_windows, reaches_cursors,
 };
 use liveshard_model::{ArchiveCursor, ArchiveId, CollectionId, Result, Tagged};
 use liveshard_runtime::{Backoff, Executor};
@@ -19,8 +19,9 @@ use tokio::{
 };
 
 use super::{
+    SPLIT_BACKOFF,
     cursors::sync_collection,
-    has_schedule,
+    has_schedule, is_split_finishing,
     permits::KeyedPermits,
     status::{CursorReports, compute_chain_digest, iterate_scheduled},
 };
@@ -140,10 +141,21 @@ impl Scheduler {
         let schedule = collection.require_backup_schedule()?;
 
         let mut state = ArchiveState::load(snapshots, &collection, schedule.archive_id).await?;
-        let base_time = state.current_base.as_ref().map(|base| base.time);
-        if base_time.is_none_or(|time| self.is_backup_due(schedule, time)) {
-            // The backup can take hours, during which `status` must not show the gap as a window.
-            if base_time.is_none() && schedule.record.is_some() {
+        let mut backoff = SPLIT_BACKOFF;
+        // The parents upload their last segments after the switch.
+        while state.current_base.is_none()
+            && is_split_finishing(&snapshots.cluster.load_map(), &collection.name)
+            && !backoff.is_expired()
+        {
+            backoff.wait_for_retry().await;
+            state = ArchiveState::load(snapshots, &collection, schedule.archive_id).await?;
+        }
+        // A restore through a split needs the memory of a whole parent for each child.
+        let base =
+            (state.current_base.as_ref()).filter(|base| base.links.len() == state.cursors.len());
+        if base.is_none_or(|base| self.is_backup_due(schedule, base.time)) {
+            // The backup can take hours, during which `status` must show whether the window is open.
+            if base.is_none() && schedule.record.is_some() {
                 self.record_state(&collection, &state).await?;
             }
             let backup = run_backup(
@@ -263,20 +275,13 @@ impl ArchiveState {
             let chain_ids = base.links.iter().map(|link| link.chain_id);
             chain_ids.eq(state.cursors.iter().map(|cursor| cursor.chain_id))
         };
-        let Some(base) = state.iterate_bases().rfind(has_current_chains).cloned() else {
-            return Ok(state);
-        };
-        for (&link, cursor) in base.links.iter().zip(&state.cursors) {
-            let chain = Chain::from_store(store, archive_id, link).await?;
-            if chain.trace_path(link, cursor.segment_id).is_none() {
-                tracing::warn!(
-                    collection_name = collection.name,
-                    "the store lacks a segment of the log archive"
-                );
-                return Ok(state);
-            }
+        let base = state.iterate_bases().rfind(has_current_chains);
+        let base = base.or(state.iterate_bases().next_back()).cloned();
+        if let Some(base) = base
+            && reaches_cursors(store, &base, &state.cursors).await?
+        {
+            state.current_base = Some(base);
         }
-        state.current_base = Some(base);
         Ok(state)
     }
 

@@ -11,7 +11,7 @@ use liveshard_model::{
 use liveshard_shard_map::{Collection, ShardMap, SnapshotContents};
 use tokio::time::timeout;
 
-use super::cursors::sync_collection;
+use super::{SPLIT_BACKOFF, cursors::sync_collection, is_split_finishing};
 use crate::{
     RestoreCoordinator, SnapshotCoordinator,
     location::ResolvedInput,
@@ -46,7 +46,17 @@ pub async fn restore_to_time(
     options: RestoreOptions,
 ) -> Result<TimeRestoreInfo> {
     restores.cluster.load_map().check_schedule_support()?;
-    let (mut info, contents) = plan_restore(&restores.snapshots, &request).await?;
+    let is_splitting = || {
+        is_split_finishing(
+            &restores.cluster.load_map(),
+            &request.source.collection_name,
+        )
+    };
+    let plan = SPLIT_BACKOFF.retry_operation(
+        || plan_restore(&restores.snapshots, &request),
+        |error| matches!(error, Error::Unavailable(_)) && is_splitting(),
+    );
+    let (mut info, contents) = plan.await?;
     let scope = SnapshotScope::from_collection(&request.target_name);
     if request.is_dry_run {
         check_destination(&restores, &scope, &contents, &options).await?;
@@ -88,12 +98,15 @@ async fn plan_restore(
             )),
         };
     }
+    let is_splitting = is_split_finishing(&snapshots.cluster.load_map(), name);
     let mut backup = backups.iter().rfind(|backup| backup.base.time <= time);
     if request.time.is_none() {
         let max_time = now + MAX_FUTURE_TIME;
         backup = backups.iter().rfind(|backup| backup.base.time <= max_time);
         let windows = compute_base_windows(store, backup).await?;
-        time = (windows.into_iter().flatten().last()).map_or(time, |window| window.end_time);
+        let end_time = (windows.into_iter().flatten().last()).map(|window| window.end_time);
+        // While a collection accepts writes, the caller expects the present.
+        time = (end_time.filter(|&end_time| end_time >= now || !is_splitting)).unwrap_or(time);
     }
     if let Some(backup) = backup
         && let Some(plan) = plan_from_backup(store, backup, time).await?
@@ -115,6 +128,7 @@ async fn plan_restore(
         false => format!("the store covers only {}", windows.iter().join(", and ")),
     };
     let is_after_windows = windows.last().is_some_and(|window| window.end_time < time);
+    let sync_error = sync_error.or(is_splitting.then(|| "Its split is finishing".into()));
     Err(match sync_error.filter(|_| is_after_windows) {
         Some(error) => Error::Unavailable(create_error(time, &format!("{cause}. {error}"))),
         None => Error::InvalidInput(create_error(time, &cause)),

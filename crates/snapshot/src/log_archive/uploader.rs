@@ -125,6 +125,8 @@ impl Uploader {
                 Err(WalError::MissingEntry { .. }) => return Ok(UploadOutcome::EntryMissing),
                 result => result.map_err(|error| Error::Internal(error.to_string()))?,
             };
+        let kind = select_commands(&mut commands);
+        let cutover = (cursor.cutover).filter(|cutover| cutover.log_index == log_index);
         let key = SegmentKey {
             archive_id: cursor.archive_id,
             chain_id: cursor.chain_id,
@@ -134,7 +136,7 @@ impl Uploader {
             },
             id: SegmentId(server.runtime.generate_random_u64()),
             previous_id: cursor.segment_id,
-            kind: select_commands(&mut commands),
+            kind: cutover.map_or(kind, |cutover| SegmentKind::Split(cutover.children)),
         };
         let content = key.encode_commands(&commands);
         drop(commands);

@@ -203,7 +203,7 @@ impl ChildBuilder {
             never = self.yield_leadership() => match never {},
         };
         context.runtime.pass_failpoint("split.finish_child").await;
-        derivation.finish_child().await?;
+        derivation.finish_child(self.key.shard_id).await?;
         Ok(replica)
     }
 

@@ -22,12 +22,17 @@ pub(crate) async fn complete_cutover(context: &Context, replica: &ShardReplica) 
         let SplitStage::Finishing { switched_version } = split.stage else {
             return None;
         };
+        let parent = &map.collections[&collection_id];
         (replica
             .get_cutover()
             .is_none_or(|cutover| cutover.split_id != split.id))
         .then_some(Cutover {
             split_id: split.id,
             switched_version,
+            child_count: match parent.backup_schedule {
+                Some(_) => split.get_shard_count() / parent.config.shard_count,
+                None => 0,
+            },
         })
     };
     let (mut statuses, mut backoff) = (group.subscribe_status(), Backoff::for_foreground());

@@ -94,6 +94,7 @@ impl Run {
                     matches!(error, Error::InvalidInput(_)) && !windows.iter().any(has_time),
                     "cannot restore to {sample:?} in {windows:?}: {error}"
                 );
+                tracing::warn!(?sample, ?windows, "the time is in a reported gap");
             }
         }
         let removal = async {

@@ -15,7 +15,7 @@ use crate::{
 };
 
 impl Fixture {
-    async fn connect_all_hosts(&self) -> Vec<Arc<FaultyStore>> {
+    pub async fn connect_all_hosts(&self) -> Vec<Arc<FaultyStore>> {
         let mut stores = Vec::new();
         for host in self.cluster.list_hosts() {
             stores.push(FaultyStore::connect_host(self, &host).await);
@@ -421,4 +421,33 @@ fn replay_survives_the_crash_of_its_founders() {
             fixture.check_restored_state(&state).await;
         });
     }
+}
+
+#[test]
+fn low_disks_leave_no_gap_while_the_store_works() {
+    run_simulation(10, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let hosts = fixture.cluster.list_hosts();
+        for machine in hosts.iter().map(|host| &host.machine) {
+            let (runtime, content) = (machine.get_runtime(), vec![1; 32 << 20].into());
+            let write = (runtime.get_disk()).write_atomically("other-data".as_ref(), content);
+            write.await.unwrap();
+            // The reserve is 1/8 of the disk.
+            let disk = machine.get_disk();
+            disk.set_capacity(Some(disk.get_used_bytes() * 14 / 13));
+        }
+        sleep(ARCHIVE_DELAY).await;
+        assert_error_contains(upsert_points(&hosts[0], SOURCE, 0..1).await, "disk");
+        let mut states = Vec::new();
+        for key in (FIRST_STATIC_KEY..).step_by(5).take(10) {
+            states.push(fixture.write_and_save(key..key + 5, Write::Delete).await);
+            sleep(Duration::from_secs(3)).await;
+        }
+        hosts
+            .iter()
+            .for_each(|host| host.machine.get_disk().set_capacity(None));
+        sleep(ARCHIVE_DELAY).await;
+        fixture.wait_for_windows(1).await;
+        fixture.check_restore(&states[8]).await;
+    });
 }

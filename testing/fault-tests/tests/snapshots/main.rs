@@ -1,6 +1,7 @@
 //! Snapshots, backups and restores of simulated clusters.
 
 mod archive_faults;
+mod archived_splits;
 mod backups;
 mod disk_space;
 mod faulty_store;

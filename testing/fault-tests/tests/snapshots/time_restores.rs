@@ -27,7 +27,7 @@ const CLOCK_TICK: Duration = Duration::from_millis(1);
 /// What `SOURCE` had at `time`.
 pub struct State {
     pub time: Duration,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
     config: CollectionConfig,
 }
 
@@ -133,10 +133,13 @@ impl Fixture {
 
     /// Returns once the last of `window_count` windows reaches the present.
     pub async fn wait_for_windows(&self, window_count: usize) {
+        let now = format_unix_time(self.cluster.get_unix_time());
         let polling = async {
             loop {
                 let schedule = self.describe_schedule().await;
-                if schedule.windows.len() == window_count && schedule.archive_lag_seconds == Some(0)
+                if schedule.windows.len() == window_count
+                    && !schedule.needs_backup
+                    && schedule.windows[window_count - 1].end_time >= now
                 {
                     break;
                 }
@@ -537,22 +540,5 @@ fn deletion_of_the_only_backup_starts_another() {
         fixture
             .check_restore(&fixture.write_and_save(0..9, Write::Delete).await)
             .await;
-    });
-}
-
-#[test]
-fn split_starts_another_window() {
-    run_simulation(13, async |simulation| {
-        let fixture = start_scheduled(&simulation, 3).await;
-        let host = fixture.cluster.get_host(1);
-        let first_state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
-        sleep(ARCHIVE_DELAY).await;
-        let split = host.run_request(async |node| node.split_collection(SOURCE, 4, false).await);
-        split.await.unwrap();
-        fixture.wait_for_windows(2).await;
-        let last_state = fixture.write_and_save(20..60, Write::Upsert(2)).await;
-        (fixture.assert_gap(fixture.list_windows().await[0].end_time + CLOCK_TICK)).await;
-        fixture.check_restore(&first_state).await;
-        fixture.check_restore(&last_state).await;
     });
 }
