@@ -611,22 +611,18 @@ impl Shard {
 
     /// Returns the indexes of the entries that `retain_matching_entries` keeps.
     fn select_entries(&self, filter: &BoundFilter, block: EntryBlock) -> Vec<usize> {
-        let mut words =
-            Vec::from_iter(
-                block
-                    .rows
-                    .chunks(64)
-                    .zip(0..)
-                    .map(|(rows, word_index)| EntryWord {
-                        bits: u64::MAX >> (64 - rows.len()),
-                        block_index: 0,
-                        word_index,
-                    }),
-            );
-        retain_matching_entries(&self.live_rows, Some(filter), &[block], &mut words);
-        Vec::from_iter(
-            (0..block.rows.len()).filter(|index| words[index / 64].bits >> (index % 64) & 1 == 1),
-        )
+        let create_word = |(rows, word_index): (&[_], _)| {
+            EntryWord::new(u64::MAX >> (64 - rows.len()), 0, word_index, 0)
+        };
+        let mut words = Vec::from_iter(block.rows.chunks(64).zip(0..).map(create_word));
+        EntrySelector::new(&self.live_rows, Some(filter), &[block])
+            .retain_matching_entries(&mut words);
+        let mut indexes = Vec::from_iter(words.iter().flat_map(|word| {
+            let bits = (0..64).filter(|bit| word.bits >> bit & 1 == 1);
+            bits.map(|bit| 64 * word.word_index as usize + bit)
+        }));
+        indexes.sort_unstable();
+        indexes
     }
 
     fn check_columns(&self, filter: &Filter, rows: &[Row], columns: Option<&EntryColumns>) {

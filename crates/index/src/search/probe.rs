@@ -109,7 +109,7 @@ pub struct Prober<'a, 'b> {
     ranked_count: usize,
     /// Replaces `ranking`, and selects the other rules of release 0.3.0.
     released_ranking: Option<ReleasedRanking<'a>>,
-    run_reader: RunReader,
+    run_reader: RunReader<'a>,
     centroid_range: CentroidRange<'a>,
     max_cost_ns: u64,
     /// Whether the search has a probe budget.

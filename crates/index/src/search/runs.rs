@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use liveshard_payload_index::{BoundFilter, EntryWord, retain_matching_entries};
+use liveshard_payload_index::{BoundFilter, EntrySelector, EntryWord};
 use liveshard_rows::{
     CACHE_LINE_BYTES, Row, RowSet, extend_in_blocks, prefetch_address, prefetch_slice,
     retain_branchless, run_vectorized,
@@ -24,7 +24,10 @@ use crate::segment::Sections;
 const MIN_BATCH_LEN: usize = 256;
 
 /// The intermediate arrays of a filter for this many runs fit in the CPU cache.
-const MAX_FILTERED_RUN_COUNT: usize = 512;
+const MAX_FILTERED_RUN_COUNT: usize = 2048;
+
+/// The cost of finding a list without `Sections::list_words`, relative to finding the probe of a run.
+const BINARY_SEARCH_COST: usize = 8;
 
 /// How many segments ahead the lookup structures are prefetched.
 const SEGMENT_PREFETCH_DISTANCE: usize = 4;
@@ -47,25 +50,26 @@ impl Run<'_> {
     }
 }
 
-pub struct RunReader {
+pub struct RunReader<'s> {
     /// The number of queued entries of each probe.
     entry_counts: Vec<u32>,
     /// The probe index and the run index of each run of one segment.
     segment_runs: Vec<(u32, u32)>,
+    /// The tag of each is a probe index.
     words: Vec<EntryWord>,
-    /// The probe index of each of `words`.
-    word_probes: Vec<u32>,
+    /// By shard index, for the shards that have used their columns.
+    selectors: Vec<Option<EntrySelector<'s>>>,
     /// The entry index and the probe index of each entry of some short runs.
     entries: Vec<(u32, u32)>,
 }
 
-impl RunReader {
+impl<'s> RunReader<'s> {
     pub fn new(_scanner: &mut Scanner) -> Self {
         Self {
             entry_counts: Vec::new(),
             segment_runs: Vec::new(),
             words: Vec::new(),
-            word_probes: Vec::new(),
+            selectors: Vec::new(),
             entries: Vec::new(),
         }
     }
@@ -89,7 +93,7 @@ impl RunReader {
     }
 
     /// Queues the allowed entries of `lists`, the newest probes of `scanner`.
-    pub fn queue_lists(&mut self, scanner: &mut Scanner, lists: &[ListId]) {
+    pub fn queue_lists(&mut self, scanner: &mut Scanner<'s>, lists: &[ListId]) {
         let (sources, probe_count) = (scanner.sources, scanner.probe_table.probes.len());
         self.entry_counts.resize(probe_count, 0);
         let prefetch_source = |source_index: usize| {
@@ -122,12 +126,12 @@ impl RunReader {
                     },
                 );
             }
-            shard_runs.push((shard, start..runs.len()));
+            shard_runs.push((shard_index, start..runs.len()));
             if runs.len() >= MIN_BATCH_LEN || shard_index + 1 == sources.shard_sources.len() {
-                for (shard, indexes) in shard_runs.drain(..) {
+                for (shard_index, indexes) in shard_runs.drain(..) {
                     run_vectorized(
                         #[inline(always)]
-                        || self.queue_runs(scanner, shard, &runs[indexes]),
+                        || self.queue_runs(scanner, shard_index, &runs[indexes]),
                     );
                 }
                 runs.clear();
@@ -136,7 +140,7 @@ impl RunReader {
         (scanner.probe_table).score_new_probes(|probe_index| self.entry_counts[probe_index] > 0);
     }
 
-    /// Appends the runs of `lists` in one segment, iterating over whichever are fewer.
+    /// Appends the runs of `lists` in one segment, iterating over whichever cost less.
     #[inline(always)]
     fn find_segment_runs<'a>(
         &mut self,
@@ -147,13 +151,18 @@ impl RunReader {
         runs: &mut Vec<Run<'a>>,
     ) {
         let first_probe_index = scanner.probe_table.probes.len() - lists.len();
-        (self.segment_runs).resize(self.segment_runs.len().max(lists.len()), (0, 0));
+        (self.segment_runs).resize(self.segment_runs.len().max(lists.len() + 1), (0, 0));
         let (slots, mut count) = (&mut self.segment_runs[..], 0);
         let mut push_run_if = |is_hit: bool, probe_index: usize, run_index: usize| {
             slots[count] = (probe_index as u32, run_index as u32);
             count += usize::from(is_hit);
         };
-        if sections.run_lists.len() <= lists.len() {
+        let lookup_cost = if sections.list_words.is_empty() {
+            BINARY_SEARCH_COST
+        } else {
+            1
+        };
+        if sections.run_lists.len() <= lookup_cost * lists.len() {
             for (run_index, list) in sections.run_lists.iterate_lists().enumerate() {
                 let probe_index = scanner.probe_table.probe_indexes.get_index(list) as usize;
                 let is_new = probe_index.wrapping_sub(first_probe_index) < lists.len();
@@ -172,7 +181,8 @@ impl RunReader {
     }
 
     #[inline(always)]
-    fn queue_runs(&mut self, scanner: &mut Scanner, shard: &ShardSources, runs: &[Run]) {
+    fn queue_runs(&mut self, scanner: &mut Scanner<'s>, shard_index: usize, runs: &[Run]) {
+        let shard = &scanner.sources.shard_sources[shard_index];
         // Each form has a loop of its own.
         match shard.allowed_rows {
             AllowedRows::Live(_) if !shard.has_deleted_rows => {
@@ -184,11 +194,17 @@ impl RunReader {
                 }
             }
             AllowedRows::Live(rows) if !shard.has_short_runs => {
-                self.queue_by_columns(scanner, shard, runs, rows, None)
+                self.queue_by_columns(scanner, shard_index, runs, rows, None)
             }
             AllowedRows::Filtered(rows) => {
                 for runs in runs.chunks(MAX_FILTERED_RUN_COUNT) {
-                    self.queue_by_columns(scanner, shard, runs, rows.live_rows, Some(rows.filter));
+                    self.queue_by_columns(
+                        scanner,
+                        shard_index,
+                        runs,
+                        rows.live_rows,
+                        Some(rows.filter),
+                    );
                 }
             }
             AllowedRows::Live(rows) | AllowedRows::Shared(rows) => {
@@ -206,51 +222,44 @@ impl RunReader {
     #[inline(always)]
     fn queue_by_columns(
         &mut self,
-        scanner: &mut Scanner,
-        shard: &ShardSources,
+        scanner: &mut Scanner<'s>,
+        shard_index: usize,
         runs: &[Run],
-        live_rows: &RowSet,
-        filter: Option<&BoundFilter>,
+        live_rows: &'s RowSet,
+        filter: Option<&'s BoundFilter<'s>>,
     ) {
-        let word_count = runs
-            .iter()
-            .map(|run| run.get_entry_indexes().len() / 64 + 2)
-            .sum();
-        if self.words.len() < word_count {
-            self.words.resize(word_count, EntryWord::default());
-            self.word_probes.resize(word_count, 0);
-        }
-        let (words, word_probes) = (&mut self.words[..], &mut self.word_probes[..]);
-        let mut count = 0;
+        let (sources, words) = (scanner.sources, &mut self.words);
+        let block_indexes = &sources.shard_sources[shard_index].block_indexes;
+        self.selectors
+            .resize_with(sources.shard_sources.len(), || None);
+        let selector = self.selectors[shard_index].get_or_insert_with(|| {
+            EntrySelector::new(live_rows, filter, &sources.blocks[block_indexes.clone()])
+        });
+        words.clear();
+        words.reserve(3 * runs.len());
         for run in runs {
-            let [mut start, end] = *run.bounds;
-            let mut add_word = || {
-                let len = (end - start).min(64 - start % 64);
-                words[count] = EntryWord {
-                    bits: u64::MAX.unbounded_shr(64 - len) << (start % 64),
-                    block_index: run.block_index,
-                    word_index: start / 64,
+            let [start, end] = *run.bounds;
+            let create_word = |offset: usize| {
+                let word_index = start / 64 + offset as u32;
+                let select_below = |bound: u32| {
+                    !u64::MAX.unbounded_shl(bound.saturating_sub(word_index.wrapping_mul(64)))
                 };
-                word_probes[count] = run.probe_index;
-                count += usize::from(len > 0);
-                start += len;
-                start < end
+                let bits = select_below(end) & !select_below(start);
+                EntryWord::new(bits, run.block_index, word_index, run.probe_index)
             };
-            // Most runs span at most two words, so no branch depends on their length.
-            add_word();
-            while add_word() {}
+            let word_count = (end.div_ceil(64) - start / 64) * u32::from(end > start);
+            // Most runs span at most three words, so no branch depends on their length.
+            let len = words.len() + word_count as usize;
+            words.extend_from_slice(&[create_word(0), create_word(1), create_word(2)]);
+            if word_count > 3 {
+                words.extend((3..word_count as usize).map(create_word));
+            }
+            words.truncate(len);
         }
-        let words = &mut words[..count];
-        let blocks = &scanner.sources.blocks[shard.block_indexes.clone()];
-        retain_matching_entries(live_rows, filter, blocks, words);
-        for index in 0..std::mem::take(&mut count) {
-            let word = words[index];
-            self.entry_counts[word_probes[index] as usize] += word.bits.count_ones();
-            words[count] = word;
-            count += usize::from(word.bits != 0);
-        }
-        let blocks = &scanner.sources.block_entries[shard.block_indexes.clone()];
-        for word in &words[..count] {
+        selector.retain_matching_entries(words);
+        let blocks = &sources.block_entries[block_indexes.clone()];
+        for word in words {
+            self.entry_counts[word.tag as usize] += word.bits.count_ones();
             let first_index = 64 * word.word_index as usize;
             scanner.queue_selected(blocks[word.block_index as usize], first_index, word.bits);
         }

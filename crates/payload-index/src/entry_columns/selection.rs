@@ -1,7 +1,10 @@
 //! Finds exactly the live entries that match a filter. The columns decide most of them, and the
 //! field indexes the others, so the result does not depend on the state of the columns.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use liveshard_rows::{Row, RowSet, prefetch_address, retain_branchless, run_vectorized};
 
@@ -18,7 +21,9 @@ use crate::{
 };
 
 /// How many words ahead their codes are prefetched.
-const PREFETCH_DISTANCE: usize = 32;
+const PREFETCH_DISTANCE: usize = 64;
+/// A selector keeps the columns of this many required conditions. Later ones see few words.
+const MAX_RESOLVED_CONDITION_COUNT: usize = 8;
 
 /// A sequence of entries.
 #[derive(Clone, Copy)]
@@ -31,158 +36,213 @@ pub struct EntryBlock<'a> {
 /// Some of the 64 entries from `64 * word_index` of one block.
 #[derive(Clone, Copy, Default)]
 pub struct EntryWord {
+    /// During a selection, the entries that the evaluated conditions do not rule out.
     pub bits: u64,
+    /// Those of `bits` that need no exact test. Its other bits have no meaning.
+    certain: u64,
     pub block_index: u32,
     pub word_index: u32,
+    /// Any value of the caller.
+    pub tag: u32,
 }
 
-/// The entries of the `EntryWord` at `position` that the evaluated conditions allow.
-#[derive(Clone, Copy)]
-struct WordBounds {
-    position: u32,
-    block_index: u32,
-    word_index: u32,
-    possible: u64,
-    /// Only its bits within `possible` have a meaning.
-    certain: u64,
-}
-
-/// Clears the bits of the entries whose rows are not among `live_rows`, or that `filter` rules out.
-/// The columns of `blocks` must have been encoded from the same set and indexes, in any earlier state.
-pub fn retain_matching_entries(
-    live_rows: &RowSet,
-    filter: Option<&BoundFilter>,
-    blocks: &[EntryBlock],
-    words: &mut [EntryWord],
-) {
-    // For each word, the entries that match if they are live and unchanged, and those that may.
-    let mut masks = Vec::from_iter(words.iter().map(|word| [word.bits; 2]));
-    if let Some(filter) = filter {
-        let mut bounds = Vec::from_iter(words.iter().zip(0..).map(|(word, position)| WordBounds {
-            position,
-            block_index: word.block_index,
-            word_index: word.word_index,
-            possible: word.bits,
+impl EntryWord {
+    #[inline(always)]
+    pub fn new(bits: u64, block_index: u32, word_index: u32, tag: u32) -> Self {
+        Self {
+            bits,
             certain: u64::MAX,
-        }));
-        for condition in filter.expression.list_required_conditions() {
-            condition.narrow_bounds(Threshold::Possible, blocks, &mut bounds);
-            retain_branchless(&mut bounds, |bounds| bounds.possible != 0);
-        }
-        masks.fill([0; 2]);
-        for bounds in &bounds {
-            masks[bounds.position as usize] = [bounds.possible & bounds.certain, bounds.possible];
+            block_index,
+            word_index,
+            tag,
         }
     }
-    let undecided_words = apply_flags(blocks, &masks, words);
-    test_entries(live_rows, filter, blocks, &undecided_words, words);
 }
 
-/// Keeps the entries that certainly match. Returns the position of each word with entries that need
-/// an exact test, and those entries.
-fn apply_flags(
-    blocks: &[EntryBlock],
-    masks: &[[u64; 2]],
-    words: &mut [EntryWord],
-) -> Vec<(u32, u64)> {
-    // A block without columns has only changed entries.
-    let unknown_flags = FlagWord {
-        live_bits: 0,
-        changed_bits: u64::MAX.into(),
-    };
-    let flags = Vec::from_iter(blocks.iter().map(|block| {
-        let columns = block.columns?;
-        Some((&columns.flags[..], &columns.changed_words[..]))
-    }));
-    // Each element has the position of a word that may have a match, its entries and its flags.
-    let mut pending = vec![(0, 0, &unknown_flags); words.len()];
-    let mut pending_count = 0;
-    for ((word, &[_, possible]), position) in words.iter_mut().zip(masks).zip(0_u32..) {
-        let word_index = word.word_index as usize;
-        let (flag_word, is_changed) = match flags[word.block_index as usize] {
-            Some((flags, changed_words)) => {
-                let changed_bits = changed_words[word_index / 64].load(Relaxed);
-                (&flags[word_index], changed_bits >> (word_index % 64) & 1)
-            }
-            None => (&unknown_flags, 1),
-        };
-        pending[pending_count] = (position, std::mem::take(&mut word.bits), flag_word);
-        pending_count += usize::from(possible | is_changed != 0);
-    }
-    let pending = &pending[..pending_count];
-    (pending.iter().take(PREFETCH_DISTANCE)).for_each(|&(.., flags)| prefetch_address(flags));
-    let mut undecided_words = Vec::with_capacity(pending_count);
-    for (index, &(position, bits, flag_word)) in pending.iter().enumerate() {
-        if let Some(&(.., later_flags)) = pending.get(index + PREFETCH_DISTANCE) {
-            prefetch_address(later_flags);
-        }
-        let changed_bits = flag_word.changed_bits.load(Relaxed);
-        let [certain, possible] =
-            masks[position as usize].map(|mask| mask & flag_word.live_bits & !changed_bits);
-        words[position as usize].bits = certain;
-        undecided_words.push((position, possible & !certain | bits & changed_bits));
-    }
-    retain_branchless(&mut undecided_words, |(_, bits)| bits != 0);
-    undecided_words
+/// Applies one filter to the entries of one shard, in any number of batches.
+pub struct EntrySelector<'a> {
+    live_rows: &'a RowSet,
+    conditions: &'a [Expression<RowTest<'a>>],
+    blocks: &'a [EntryBlock<'a>],
+    /// `EntryColumns::changed_words` of each block. Empty for one without columns.
+    changed_words: Vec<&'a [AtomicU64]>,
+    /// For the first `conditions`, unless they are not leaves.
+    leaf_columns: Vec<Option<LeafColumns<'a>>>,
 }
 
-/// Adds those entries of `undecided_words` to `words` that the field indexes allow.
-fn test_entries(
-    live_rows: &RowSet,
-    filter: Option<&BoundFilter>,
-    blocks: &[EntryBlock],
-    undecided_words: &[(u32, u64)],
-    words: &mut [EntryWord],
-) {
-    // Each element has the position of a word, a bit, and the row of that entry.
-    let (mut entries, mut matches) = (Vec::with_capacity(BATCH_LEN + 64), Vec::new());
-    for (index, &(position, bits)) in undecided_words.iter().enumerate() {
-        let word = words[position as usize];
-        let rows = &blocks[word.block_index as usize].rows[64 * word.word_index as usize..];
-        entries.extend(iterate_bits(bits).map(|bit| {
-            prefetch_address(&rows[bit]);
-            (position, bit as u32, &rows[bit])
-        }));
-        if entries.len() < BATCH_LEN && index + 1 < undecided_words.len() {
-            continue;
-        }
-        matches.clear();
-        matches.extend(entries.iter().map(|&(.., &row)| row));
-        retain_branchless(&mut matches, |row| live_rows.contains(row));
-        for condition in filter.map_or(&[][..], |filter| {
+/// A block without columns has only changed entries.
+static UNKNOWN_FLAGS: FlagWord = FlagWord {
+    live_bits: 0,
+    changed_bits: AtomicU64::new(u64::MAX),
+};
+
+impl<'a> EntrySelector<'a> {
+    /// The columns of `blocks` must have been encoded from `live_rows` and the indexes of `filter`, in
+    /// any earlier state.
+    pub fn new(
+        live_rows: &'a RowSet,
+        filter: Option<&'a BoundFilter<'a>>,
+        blocks: &'a [EntryBlock<'a>],
+    ) -> Self {
+        let conditions = filter.map_or(&[][..], |filter| {
             filter.expression.list_required_conditions()
-        }) {
-            condition.retain_listed_matches(Threshold::Possible, &mut matches);
+        });
+        let resolve_columns = |condition: &Expression<RowTest>| match condition {
+            Expression::Leaf(test) => Some(LeafColumns::new(test, blocks)),
+            _ => None,
+        };
+        let get_changed_words = |block: &EntryBlock<'a>| {
+            block
+                .columns
+                .map_or(&[][..], |columns| &columns.changed_words)
+        };
+        let first_conditions = conditions.iter().take(MAX_RESOLVED_CONDITION_COUNT);
+        Self {
+            live_rows,
+            conditions,
+            blocks,
+            changed_words: blocks.iter().map(get_changed_words).collect(),
+            leaf_columns: first_conditions.map(resolve_columns).collect(),
         }
-        // The matches are a subsequence of the rows, and equal rows have equal results.
-        let mut match_index = 0;
-        for (position, bit, row) in entries.drain(..) {
-            let is_match = matches.get(match_index) == Some(row);
-            words[position as usize].bits |= u64::from(is_match) << bit;
-            match_index += usize::from(is_match);
+    }
+
+    /// Reduces `words`, which come from `EntryWord::new`, to the entries whose rows are live and which
+    /// the filter does not rule out. The result has no empty word and no order, and can have the
+    /// entries of one input in several words. Call it in `run_vectorized`.
+    #[inline(always)]
+    pub fn retain_matching_entries(&self, words: &mut Vec<EntryWord>) {
+        let mut undecided_words = self.take_changed_entries(words);
+        for (index, condition) in self.conditions.iter().enumerate() {
+            match self.leaf_columns.get(index) {
+                Some(Some(columns)) => {
+                    let count = columns.narrow_words::<true>(words);
+                    words.truncate(count);
+                }
+                _ => {
+                    condition.narrow_bounds(Threshold::Possible, self.blocks, words);
+                    retain_branchless(words, |word| word.bits != 0);
+                }
+            }
         }
+        self.take_uncertain_entries(words, &mut undecided_words);
+        self.test_entries(&mut undecided_words);
+        words.append(&mut undecided_words);
+    }
+
+    #[inline(always)]
+    fn get_flags(&self, word: &EntryWord) -> &'a FlagWord {
+        let columns = self.blocks[word.block_index as usize].columns;
+        columns.map_or(&UNKNOWN_FLAGS, |columns| {
+            &columns.flags[word.word_index as usize]
+        })
+    }
+
+    /// Moves the entries that the columns do not describe out of `words`. It is the only read of the
+    /// changed bits, which later writes set at any time.
+    #[inline(always)]
+    fn take_changed_entries(&self, words: &mut [EntryWord]) -> Vec<EntryWord> {
+        let (mut positions, mut count) = (vec![0_u32; words.len()], 0);
+        for (word, position) in words.iter().zip(0..) {
+            let summary =
+                self.changed_words[word.block_index as usize].get(word.word_index as usize / 64);
+            let summary = summary.map_or(u64::MAX, |bits| bits.load(Relaxed));
+            positions[count] = position;
+            count += (summary >> (word.word_index % 64) & 1) as usize;
+        }
+        for &position in &positions[..count] {
+            prefetch_address(self.get_flags(&words[position as usize]));
+        }
+        let take_bits = |&position: &u32| {
+            let word = &mut words[position as usize];
+            let bits = word.bits & self.get_flags(word).changed_bits.load(Relaxed);
+            word.bits &= !bits;
+            EntryWord { bits, ..*word }
+        };
+        let mut changed_words = Vec::from_iter(positions[..count].iter().map(take_bits));
+        retain_branchless(&mut changed_words, |word| word.bits != 0);
+        changed_words
+    }
+
+    /// Removes the dead entries of `words`, and moves the uncertain ones to `undecided_words`.
+    #[inline(always)]
+    fn take_uncertain_entries(
+        &self,
+        words: &mut Vec<EntryWord>,
+        undecided_words: &mut Vec<EntryWord>,
+    ) {
+        let slots = &mut words[..];
+        for word in slots.iter().take(PREFETCH_DISTANCE) {
+            prefetch_address(self.get_flags(word));
+        }
+        let mut count = 0;
+        for position in 0..slots.len() {
+            if let Some(later) = slots.get(position + PREFETCH_DISTANCE) {
+                prefetch_address(self.get_flags(later));
+            }
+            let word = slots[position];
+            let live_bits = word.bits & self.get_flags(&word).live_bits;
+            if let bits @ 1.. = live_bits & !word.certain {
+                undecided_words.push(EntryWord { bits, ..word });
+            }
+            let bits = live_bits & word.certain;
+            slots[count] = EntryWord { bits, ..word };
+            count += usize::from(bits != 0);
+        }
+        words.truncate(count);
+    }
+
+    /// Retains those entries of `words` that the field indexes allow.
+    fn test_entries(&self, words: &mut Vec<EntryWord>) {
+        // Each element has the position of a word, a bit, and the row of that entry.
+        let (mut entries, mut matches) = (Vec::new(), Vec::new());
+        for position in 0..words.len() {
+            let word = &mut words[position];
+            let rows =
+                &self.blocks[word.block_index as usize].rows[64 * word.word_index as usize..];
+            entries.extend(iterate_bits(std::mem::take(&mut word.bits)).map(|bit| {
+                prefetch_address(&rows[bit]);
+                (position as u32, bit as u32, &rows[bit])
+            }));
+            if entries.len() < BATCH_LEN && position + 1 < words.len() {
+                continue;
+            }
+            matches.clear();
+            matches.extend(entries.iter().map(|&(.., &row)| row));
+            retain_branchless(&mut matches, |row| self.live_rows.contains(row));
+            for condition in self.conditions {
+                condition.retain_listed_matches(Threshold::Possible, &mut matches);
+            }
+            // The matches are a subsequence of the rows, and equal rows have equal results.
+            let mut match_index = 0;
+            for (position, bit, row) in entries.drain(..) {
+                let is_match = matches.get(match_index) == Some(row);
+                words[position as usize].bits |= u64::from(is_match) << bit;
+                match_index += usize::from(is_match);
+            }
+        }
+        retain_branchless(words, |word| word.bits != 0);
     }
 }
 
 impl Expression<RowTest<'_>> {
     /// Intersects `words` with what the columns show of this expression.
-    fn narrow_bounds(&self, threshold: Threshold, blocks: &[EntryBlock], words: &mut [WordBounds]) {
-        let evaluate_operand = |operand: &Self, threshold, words: &[WordBounds]| {
+    fn narrow_bounds(&self, threshold: Threshold, blocks: &[EntryBlock], words: &mut [EntryWord]) {
+        let evaluate_operand = |operand: &Self, threshold, words: &[EntryWord]| {
             let mut results = words.to_vec();
             for result in &mut results {
-                (result.possible, result.certain) = (u64::MAX, u64::MAX);
+                (result.bits, result.certain) = (u64::MAX, u64::MAX);
             }
             operand.narrow_bounds(threshold, blocks, &mut results);
-            (results.into_iter()).map(|result| (result.possible, result.possible & result.certain))
+            (results.into_iter()).map(|result| (result.bits, result.bits & result.certain))
         };
         match self {
             Self::Constant(truth) if threshold.is_met_by(*truth) => {}
-            Self::Constant(_) => words.iter_mut().for_each(|word| word.possible = 0),
-            Self::Leaf(test) => test.narrow_bounds(blocks, words),
+            Self::Constant(_) => words.iter_mut().for_each(|word| word.bits = 0),
+            Self::Leaf(test) => _ = LeafColumns::new(test, blocks).narrow_words::<false>(words),
             Self::Not(operand) => {
                 let results = evaluate_operand(operand, !threshold, words);
                 for (word, (possible, certain)) in words.iter_mut().zip(results) {
-                    word.possible &= !certain;
+                    word.bits &= !certain;
                     word.certain &= !possible;
                 }
             }
@@ -206,7 +266,7 @@ impl Expression<RowTest<'_>> {
                     }
                 }
                 for (word, (possible, certain)) in words.iter_mut().zip(unions) {
-                    word.possible &= possible;
+                    word.bits &= possible;
                     word.certain &= if *min_count == 1 { certain } else { 0 };
                 }
             }
@@ -267,51 +327,90 @@ impl RowTest<'_> {
         possible.insert_range(UNDECIDED_CODE..UNDECIDED_CODE + 1);
         CodeTest { possible, certain }
     }
+}
 
-    fn narrow_bounds(&self, blocks: &[EntryBlock], words: &mut [WordBounds]) {
-        let Some(index) = self.get_field() else {
-            return words.iter_mut().for_each(|word| word.certain = 0);
+/// The planes of the field of one leaf in each block, and the tests of their codes.
+struct LeafColumns<'a> {
+    matchers: Vec<LineMatcher>,
+    /// For each block, its planes and the index of their matcher. There may be no planes.
+    blocks: Vec<BlockPlanes<'a>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct BlockPlanes<'a> {
+    /// Empty if the block has no column of the field.
+    first_plane: &'a [CodeLine],
+    later_planes: &'a [Box<[CodeLine]>],
+    matcher_index: usize,
+}
+
+impl<'a> LeafColumns<'a> {
+    fn new(test: &RowTest, blocks: &[EntryBlock<'a>]) -> Self {
+        let (mut dictionaries, mut matchers) = (Vec::new(), Vec::new());
+        let mut find_planes = |block: &EntryBlock<'a>| {
+            let field = block.columns?.find_field(test.get_field()?)?;
+            let dictionary = Arc::as_ptr(&field.dictionary);
+            let position = dictionaries.iter().position(|&other| other == dictionary);
+            let matcher_index = position.unwrap_or_else(|| {
+                dictionaries.push(dictionary);
+                matchers.push(LineMatcher::new(test.translate_to_codes(&field.dictionary)));
+                matchers.len() - 1
+            });
+            Some(BlockPlanes {
+                first_plane: &field.planes[0],
+                later_planes: &field.planes[1..],
+                matcher_index,
+            })
         };
-        let mut matchers: Vec<(&Arc<KeyDictionary>, LineMatcher)> = Vec::new();
-        // The planes of each block, and the index of its matcher.
-        let mut columns: Vec<(&[Box<[CodeLine]>], usize)> = vec![(&[], 0); blocks.len()];
-        for (block, column) in blocks.iter().zip(&mut columns) {
-            let Some(field) = block.columns.and_then(|columns| columns.find_field(index)) else {
-                continue;
-            };
-            let mut dictionaries = matchers.iter().map(|&(dictionary, _)| dictionary);
-            let position = dictionaries.position(|other| Arc::ptr_eq(other, &field.dictionary));
-            *column = (&field.planes, position.unwrap_or(matchers.len()));
-            if position.is_none() {
-                let test = self.translate_to_codes(&field.dictionary);
-                matchers.push((&field.dictionary, LineMatcher::new(test)));
-            }
+        let blocks = blocks
+            .iter()
+            .map(|block| find_planes(block).unwrap_or_default());
+        Self {
+            blocks: blocks.collect(),
+            matchers,
         }
-        let prefetch_word = |word: &WordBounds| {
-            for plane in columns[word.block_index as usize].0 {
-                prefetch_address(plane.as_ptr().wrapping_add(word.word_index as usize));
+    }
+
+    /// Intersects `words` with what the codes show. With `REMOVES_EMPTY`, it moves the words that still
+    /// have entries to the front. Returns their number, or else that of all words.
+    #[inline(never)]
+    fn narrow_words<const REMOVES_EMPTY: bool>(&self, words: &mut [EntryWord]) -> usize {
+        let (blocks, matchers) = (&self.blocks[..], &self.matchers[..]);
+        let prefetch_word = |word: &EntryWord| {
+            let (planes, index) = (&blocks[word.block_index as usize], word.word_index as usize);
+            prefetch_address(planes.first_plane.as_ptr().wrapping_add(index));
+            for plane in planes.later_planes {
+                prefetch_address(plane.as_ptr().wrapping_add(index));
             }
         };
         words.iter().take(PREFETCH_DISTANCE).for_each(prefetch_word);
         run_vectorized(
             #[inline(always)]
-            || {
+            move || {
+                let mut count = 0;
                 for position in 0..words.len() {
                     if let Some(later) = words.get(position + PREFETCH_DISTANCE) {
                         prefetch_word(later);
                     }
-                    let word = &mut words[position];
-                    let (planes, matcher_index) = columns[word.block_index as usize];
-                    let (mut possible, mut certain) = (u64::MAX * u64::from(planes.is_empty()), 0);
-                    for plane in planes {
-                        let line = &plane[word.word_index as usize];
-                        let masks = matchers[matcher_index].1.match_line(line);
-                        (possible, certain) = (possible | masks[0], certain | masks[1]);
+                    let mut word = words[position];
+                    let (planes, index) =
+                        (&blocks[word.block_index as usize], word.word_index as usize);
+                    let [mut possible, mut certain] = [u64::MAX, 0];
+                    if let Some(line) = planes.first_plane.get(index) {
+                        let matcher = &matchers[planes.matcher_index];
+                        [possible, certain] = matcher.match_line(line);
+                        for plane in planes.later_planes {
+                            let masks = matcher.match_line(&plane[index]);
+                            (possible, certain) = (possible | masks[0], certain | masks[1]);
+                        }
                     }
-                    word.possible &= possible;
+                    word.bits &= possible;
                     word.certain &= certain;
+                    words[count] = word;
+                    count += usize::from(!REMOVES_EMPTY || word.bits != 0);
                 }
+                count
             },
-        );
+        )
     }
 }

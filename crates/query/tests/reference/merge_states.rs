@@ -4,9 +4,7 @@
 use std::time::Duration;
 
 use liveshard_index::Postings;
-use liveshard_payload_index::{
-    CompiledFilter, EntryBlock, EntryWord, FieldIndex, retain_matching_entries,
-};
+use liveshard_payload_index::{CompiledFilter, EntryBlock, EntrySelector, EntryWord, FieldIndex};
 use liveshard_simulator::SimulatedNode;
 use liveshard_storage::{PostingGroup, StorageOptions, View};
 use tokio::time::sleep;
@@ -113,14 +111,17 @@ fn check_columns(view: &View, filter: &Filter) {
     let (bound, column) = (compiled.bind_to_shard(view), view.get_vector_column(""));
     let group = &column.unwrap().get_posting_groups()[0];
     let select_entries = |block: EntryBlock| {
-        let create_word = |(rows, word_index): (&[_], _)| EntryWord {
-            bits: u64::MAX >> (64 - rows.len()),
-            block_index: 0,
-            word_index,
+        let create_word = |(rows, word_index): (&[_], _)| {
+            EntryWord::new(u64::MAX >> (64 - rows.len()), 0, word_index, 0)
         };
         let mut words = Vec::from_iter(block.rows.chunks(64).zip(0..).map(create_word));
-        retain_matching_entries(group.get_rows(), Some(&bound), &[block], &mut words);
-        Vec::from_iter(words.iter().map(|word| word.bits))
+        let mut masks = vec![0; words.len()];
+        EntrySelector::new(group.get_rows(), Some(&bound), &[block])
+            .retain_matching_entries(&mut words);
+        for word in words {
+            masks[word.word_index as usize] |= word.bits;
+        }
+        masks
     };
     let blocks = group
         .iterate_postings()
