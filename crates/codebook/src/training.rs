@@ -35,8 +35,11 @@ const LOST_CODEBOOK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// During a bulk load a new codebook would be outgrown at once, and encoding the earlier vectors
 /// again would slow the load. So retraining waits until the vector count has grown by less than
-/// `BULK_LOAD_GROWTH` in `BULK_LOAD_INTERVAL`, or by `MAX_DEFERRED_GROWTH` since the last training.
+/// `BULK_LOAD_GROWTH` and less than `BULK_LOAD_VECTOR_COUNT` in `BULK_LOAD_INTERVAL`, or by
+/// `MAX_DEFERRED_GROWTH` since the last training.
 const BULK_LOAD_GROWTH: f64 = 1.01;
+/// No load adds 1% to a billion vectors within the interval.
+const BULK_LOAD_VECTOR_COUNT: u64 = 100_000;
 const BULK_LOAD_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_DEFERRED_GROWTH: u64 = 128;
 
@@ -117,9 +120,14 @@ struct Trainer<'a> {
     check_interval: Duration,
     vector_counts: BTreeMap<VectorName, u64>,
     missing_since: BTreeMap<VectorName, Instant>,
-    /// The vector count and the time after the last growth by `BULK_LOAD_GROWTH`.
+    /// The vector count and the time after the last growth that `is_bulk_growth` accepted.
     last_growths: BTreeMap<VectorName, (u64, Instant)>,
     schedules: BTreeMap<VectorName, Schedules>,
+}
+
+fn is_bulk_growth(previous_count: u64, vector_count: u64) -> bool {
+    vector_count as f64 > BULK_LOAD_GROWTH * previous_count as f64
+        || vector_count > previous_count + BULK_LOAD_VECTOR_COUNT
 }
 
 #[derive(Default)]
@@ -139,7 +147,7 @@ impl Trainer<'_> {
             .entry(vector_name.clone())
             .or_insert(growth);
         last_growth.0 = last_growth.0.min(vector_count);
-        if vector_count as f64 > BULK_LOAD_GROWTH * last_growth.0 as f64 {
+        if is_bulk_growth(last_growth.0, vector_count) {
             *last_growth = growth;
         }
         last_growth.1.elapsed() < BULK_LOAD_INTERVAL
@@ -376,4 +384,17 @@ async fn replace_codebook(
     manager.cluster.submit_command(command).await?;
     tracing::info!(collection_id = %collection.id, ?vector_name, vector_count, list_count, estimated_recall, duration = ?start_time.elapsed(), "published a codebook");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_bulk_growth;
+
+    #[test]
+    fn load_of_a_large_collection_is_bulk_growth_below_one_percent() {
+        assert!(is_bulk_growth(1_000_000_000, 1_000_500_000));
+        assert!(!is_bulk_growth(1_000_000_000, 1_000_030_000));
+        assert!(is_bulk_growth(10_000, 10_200));
+        assert!(!is_bulk_growth(10_000, 10_050));
+    }
 }
