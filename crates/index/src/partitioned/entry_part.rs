@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use bytemuck::cast_slice;
 use bytes::Bytes;
 use liveshard_payload_index::{ColumnEncoder, EntryBlock, EntryColumns};
-use liveshard_rows::Row;
+use liveshard_rows::{CACHE_LINE_BYTES, Row};
 
 use crate::{centroids::ListId, segment::concatenate_aligned};
 
@@ -73,14 +73,18 @@ impl EntryPart {
         let entries = origins.map(|(input_index, entry_index)| {
             &inputs[input_index].entries[entry_index * entry_bytes..][..entry_bytes]
         });
-        let arrays: [&[u8]; 2] = [cast_slice(&rows), cast_slice(&run_starts)];
-        let mut bytes = concatenate_aligned(entries.chain(arrays));
+        // The end of the allocation has small pages, so the most often read arrays are first.
+        let (start_bytes, row_bytes) = (size_of_val(&run_starts[..]), size_of_val(&rows[..]));
+        let padding_bytes = (start_bytes + row_bytes).wrapping_neg() % CACHE_LINE_BYTES;
+        let padding = &[0; CACHE_LINE_BYTES][..padding_bytes];
+        let arrays = [cast_slice(&run_starts), cast_slice(&rows), padding];
+        let mut bytes = concatenate_aligned(arrays.into_iter().chain(entries));
         Self {
             first_list: lists.start,
             entry_bytes,
-            entries: bytes.split_to(rows.len() * entry_bytes),
-            rows: bytes.split_to(arrays[0].len()),
-            run_starts: bytes,
+            run_starts: bytes.split_to(start_bytes),
+            rows: bytes.split_to(row_bytes),
+            entries: bytes.slice(padding_bytes..),
             columns: Arc::new(columns),
         }
     }

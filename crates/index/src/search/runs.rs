@@ -239,29 +239,36 @@ impl<'s> RunReader<'s> {
         words.reserve(3 * runs.len());
         for run in runs {
             let [start, end] = *run.bounds;
-            let create_word = |offset: usize| {
-                let word_index = start / 64 + offset as u32;
-                let select_below = |bound: u32| {
-                    !u64::MAX.unbounded_shl(bound.saturating_sub(word_index.wrapping_mul(64)))
-                };
-                let bits = select_below(end) & !select_below(start);
-                EntryWord::new(bits, run.block_index, word_index, run.probe_index)
+            let create_word = |bits, offset: u32| {
+                EntryWord::new(bits, run.block_index, start / 64 + offset, run.probe_index)
             };
             let word_count = (end.div_ceil(64) - start / 64) * u32::from(end > start);
+            let (first_bits, len) = (u64::MAX << (start % 64), words.len() + word_count as usize);
             // Most runs span at most three words, so no branch depends on their length.
-            let len = words.len() + word_count as usize;
-            words.extend_from_slice(&[create_word(0), create_word(1), create_word(2)]);
+            words.extend(
+                [(first_bits, 0), (u64::MAX, 1), (u64::MAX, 2)]
+                    .map(|(bits, offset)| create_word(bits, offset)),
+            );
             if word_count > 3 {
-                words.extend((3..word_count as usize).map(create_word));
+                words.extend((3..word_count).map(|offset| create_word(u64::MAX, offset)));
             }
+            words[len - usize::from(word_count > 0)].bits &= u64::MAX >> (end.wrapping_neg() % 64);
             words.truncate(len);
         }
         selector.retain_matching_entries(words);
         let blocks = &sources.block_entries[block_indexes.clone()];
         for word in words {
             self.entry_counts[word.tag as usize] += word.bits.count_ones();
-            let first_index = 64 * word.word_index as usize;
-            scanner.queue_selected(blocks[word.block_index as usize], first_index, word.bits);
+            let (block, first_index) = (
+                blocks[word.block_index as usize],
+                64 * word.word_index as usize,
+            );
+            let start = first_index + word.bits.trailing_zeros() as usize;
+            let span = start..first_index + 64 - word.bits.leading_zeros() as usize;
+            match filter.is_none() && span.len() == word.bits.count_ones() as usize {
+                true => scanner.queue_run(block, span),
+                false => scanner.queue_selected(block, first_index, word.bits),
+            }
         }
     }
 

@@ -58,8 +58,8 @@ impl KeyDictionary {
         2 * position as u8 + u8::from(self.keys.get(position) == Some(&key))
     }
 
-    /// Returns the test for a key in one of `ranges`.
-    pub fn translate_ranges(&self, ranges: &[KeyRange]) -> CodeTest {
+    /// Returns the test for a key in one of `ranges`. It holds for the keys that `index` has now.
+    pub fn translate_ranges(&self, index: &FieldIndex, ranges: &[KeyRange]) -> CodeTest {
         let mut test = CodeTest {
             possible: CodeSet::from_range(UNDECIDED_CODE..UNDECIDED_CODE + 1),
             certain: CodeSet::default(),
@@ -70,8 +70,17 @@ impl KeyDictionary {
             // A bound splits its gap if the adjacent key outside the range has the same code.
             let has_code =
                 |key: Option<Key>, code| key.is_some_and(|key| self.encode_key(key) == code);
-            let splits_first = first % 2 == 0 && has_code(start.checked_sub(1), first);
-            let splits_last = last % 2 == 0 && has_code(end.checked_add(1), last);
+            // The open end of a range is a key beyond all others, such as that of infinity.
+            let postings = &index.postings;
+            let is_lowest = || first == 0 && postings.find_key_at(0) >= Some(start);
+            let is_highest = || {
+                usize::from(last) == 2 * self.keys.len()
+                    && postings.find_key_at(postings.get_pair_count().saturating_sub(1))
+                        <= Some(end)
+            };
+            let splits_first =
+                first % 2 == 0 && has_code(start.checked_sub(1), first) && !is_lowest();
+            let splits_last = last % 2 == 0 && has_code(end.checked_add(1), last) && !is_highest();
             test.possible.insert_range(first..last + 1);
             (test.certain)
                 .insert_range(first + u8::from(splits_first)..last + u8::from(!splits_last));

@@ -9,7 +9,7 @@ use std::sync::{
 use liveshard_rows::{Row, RowSet, prefetch_address, retain_branchless, run_vectorized};
 
 use super::{
-    BATCH_LEN, EntryColumns, FlagWord,
+    EntryColumns, FlagWord,
     code_set::{CodeLine, CodeSet, CodeTest, LineMatcher},
     dictionary::{ABSENT_CODE, KeyDictionary, UNDECIDED_CODE},
     iterate_bits,
@@ -44,6 +44,17 @@ pub struct EntryWord {
     pub word_index: u32,
     /// Any value of the caller.
     pub tag: u32,
+    /// The `get_test_bit` of each required condition that has left one of `bits` uncertain.
+    pending_tests: u32,
+}
+
+/// In `EntryWord::pending_tests`, the test for a live row.
+const LIVENESS_TEST_BIT: u32 = 1 << 31;
+
+/// The last conditions of a long filter share a bit.
+#[inline(always)]
+fn get_test_bit(condition_index: usize) -> u32 {
+    1 << condition_index.min(30)
 }
 
 impl EntryWord {
@@ -55,6 +66,7 @@ impl EntryWord {
             block_index,
             word_index,
             tag,
+            pending_tests: 0,
         }
     }
 }
@@ -115,12 +127,13 @@ impl<'a> EntrySelector<'a> {
         for (index, condition) in self.conditions.iter().enumerate() {
             match self.leaf_columns.get(index) {
                 Some(Some(columns)) => {
-                    let count = columns.narrow_words::<true>(words);
+                    let count = columns.narrow_words::<true>(words, get_test_bit(index));
                     words.truncate(count);
                 }
                 _ => {
                     condition.narrow_bounds(Threshold::Possible, self.blocks, words);
                     retain_branchless(words, |word| word.bits != 0);
+                    (words.iter_mut()).for_each(|word| word.pending_tests |= get_test_bit(index));
                 }
             }
         }
@@ -156,7 +169,11 @@ impl<'a> EntrySelector<'a> {
             let word = &mut words[position as usize];
             let bits = word.bits & self.get_flags(word).changed_bits.load(Relaxed);
             word.bits &= !bits;
-            EntryWord { bits, ..*word }
+            EntryWord {
+                bits,
+                pending_tests: u32::MAX,
+                ..*word
+            }
         };
         let mut changed_words = Vec::from_iter(positions[..count].iter().map(take_bits));
         retain_branchless(&mut changed_words, |word| word.bits != 0);
@@ -191,37 +208,66 @@ impl<'a> EntrySelector<'a> {
         words.truncate(count);
     }
 
-    /// Retains those entries of `words` that the field indexes allow.
+    /// Retains those entries of `words` that pass their `EntryWord::pending_tests` in the field indexes.
     fn test_entries(&self, words: &mut Vec<EntryWord>) {
-        // Each element has the position of a word, a bit, and the row of that entry.
-        let (mut entries, mut matches) = (Vec::new(), Vec::new());
-        for position in 0..words.len() {
-            let word = &mut words[position];
+        let mut entries = Vec::new();
+        for (word, position) in words.iter_mut().zip(0..) {
             let rows =
                 &self.blocks[word.block_index as usize].rows[64 * word.word_index as usize..];
-            entries.extend(iterate_bits(std::mem::take(&mut word.bits)).map(|bit| {
+            for bit in iterate_bits(std::mem::take(&mut word.bits)) {
                 prefetch_address(&rows[bit]);
-                (position as u32, bit as u32, &rows[bit])
-            }));
-            if entries.len() < BATCH_LEN && position + 1 < words.len() {
-                continue;
+                entries.push(UndecidedEntry {
+                    row: &rows[bit],
+                    position,
+                    bit: bit as u32,
+                    pending_tests: word.pending_tests,
+                });
             }
-            matches.clear();
-            matches.extend(entries.iter().map(|&(.., &row)| row));
-            retain_branchless(&mut matches, |row| self.live_rows.contains(row));
-            for condition in self.conditions {
-                condition.retain_listed_matches(Threshold::Possible, &mut matches);
+        }
+        let mut rows = Vec::with_capacity(entries.len());
+        let mut apply_test = |test_bit: u32, retain_matches: &dyn Fn(&mut Vec<Row>)| {
+            let is_pending = |entry: &UndecidedEntry| entry.pending_tests & test_bit != 0;
+            rows.clear();
+            rows.extend(
+                entries
+                    .iter()
+                    .filter(|entry| is_pending(entry))
+                    .map(|entry| *entry.row),
+            );
+            if rows.is_empty() {
+                return;
             }
-            // The matches are a subsequence of the rows, and equal rows have equal results.
+            retain_matches(&mut rows);
+            // The matches are a subsequence of the tested rows, and equal rows have equal results.
             let mut match_index = 0;
-            for (position, bit, row) in entries.drain(..) {
-                let is_match = matches.get(match_index) == Some(row);
-                words[position as usize].bits |= u64::from(is_match) << bit;
+            retain_branchless(&mut entries, |entry| {
+                let is_match = is_pending(&entry) & (rows.get(match_index) == Some(entry.row));
                 match_index += usize::from(is_match);
-            }
+                is_match | !is_pending(&entry)
+            });
+        };
+        apply_test(LIVENESS_TEST_BIT, &|rows| {
+            retain_branchless(rows, |row| self.live_rows.contains(row))
+        });
+        for (index, condition) in self.conditions.iter().enumerate() {
+            apply_test(get_test_bit(index), &|rows| {
+                condition.retain_listed_matches(Threshold::Possible, rows)
+            });
+        }
+        for entry in entries {
+            words[entry.position as usize].bits |= 1 << entry.bit;
         }
         retain_branchless(words, |word| word.bits != 0);
     }
+}
+
+/// Bit `bit` of the word at `position`.
+#[derive(Clone, Copy)]
+struct UndecidedEntry<'a> {
+    row: &'a Row,
+    position: u32,
+    bit: u32,
+    pending_tests: u32,
 }
 
 impl Expression<RowTest<'_>> {
@@ -238,7 +284,7 @@ impl Expression<RowTest<'_>> {
         match self {
             Self::Constant(truth) if threshold.is_met_by(*truth) => {}
             Self::Constant(_) => words.iter_mut().for_each(|word| word.bits = 0),
-            Self::Leaf(test) => _ = LeafColumns::new(test, blocks).narrow_words::<false>(words),
+            Self::Leaf(test) => _ = LeafColumns::new(test, blocks).narrow_words::<false>(words, 0),
             Self::Not(operand) => {
                 let results = evaluate_operand(operand, !threshold, words);
                 for (word, (possible, certain)) in words.iter_mut().zip(results) {
@@ -319,7 +365,7 @@ impl RowTest<'_> {
 
     fn translate_to_codes(&self, dictionary: &KeyDictionary) -> CodeTest {
         let certain = match self {
-            Self::Keys { ranges, .. } => return dictionary.translate_ranges(ranges),
+            Self::Keys { index, ranges, .. } => return dictionary.translate_ranges(index, ranges),
             Self::Rows(_, Some((_, FieldFlag::Populated))) => CodeSet::from_range(0..ABSENT_CODE),
             _ => CodeSet::default(),
         };
@@ -374,7 +420,11 @@ impl<'a> LeafColumns<'a> {
     /// Intersects `words` with what the codes show. With `REMOVES_EMPTY`, it moves the words that still
     /// have entries to the front. Returns their number, or else that of all words.
     #[inline(never)]
-    fn narrow_words<const REMOVES_EMPTY: bool>(&self, words: &mut [EntryWord]) -> usize {
+    fn narrow_words<const REMOVES_EMPTY: bool>(
+        &self,
+        words: &mut [EntryWord],
+        test_bit: u32,
+    ) -> usize {
         let (blocks, matchers) = (&self.blocks[..], &self.matchers[..]);
         let prefetch_word = |word: &EntryWord| {
             let (planes, index) = (&blocks[word.block_index as usize], word.word_index as usize);
@@ -406,6 +456,7 @@ impl<'a> LeafColumns<'a> {
                     }
                     word.bits &= possible;
                     word.certain &= certain;
+                    word.pending_tests |= test_bit * u32::from(word.bits & !certain != 0);
                     words[count] = word;
                     count += usize::from(!REMOVES_EMPTY || word.bits != 0);
                 }

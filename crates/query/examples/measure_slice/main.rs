@@ -42,14 +42,15 @@ use futures::future::try_join_all;
 use liveshard_model::ClusterVersion;
 use liveshard_runtime::Runtime;
 use liveshard_storage::{StorageContext, StorageOptions};
+use rayon::prelude::*;
 use searches::{Query, measure_searches};
 use shard::Shard;
 use support::split_range;
 use training::train_on_ids;
 
 const QUERY_COUNT: usize = 1000;
-/// The longest plan that a coordinator makes. A shorter one moves ranking into the measured part.
-const PLANNED_LIST_COUNT: usize = 8192;
+/// Suffices for all filters at a budget of 800. A shorter plan moves ranking into the measured part.
+const PLANNED_LIST_COUNT: usize = 16_384;
 
 #[derive(Parser)]
 pub struct Options {
@@ -171,15 +172,16 @@ async fn main() -> Result<()> {
     let ids = 0..options.local_shard_count * shard_point_count;
     let search = || find_neighbors(&collection, &vectors, ids.clone());
     let neighbors = (cache.load_value(&format!("neighbors-{}", ids.end), search)).await?;
-    let queries = (vectors.chunks(PARAMS.dimension).zip(neighbors)).map(|(vector, neighbors)| {
-        let plan = (codebook.get_codebook()).plan_list_count(vector, PLANNED_LIST_COUNT);
-        Query {
-            vector,
-            plan: Arc::new((codebook.get_hash(), plan)),
-            neighbors,
-        }
-    });
-    let queries = Vec::from_iter(queries);
+    let queries =
+        (vectors.par_chunks(PARAMS.dimension).zip(neighbors)).map(|(vector, neighbors)| {
+            let plan = (codebook.get_codebook()).plan_list_count(vector, PLANNED_LIST_COUNT);
+            Query {
+                vector,
+                plan: Arc::new((codebook.get_hash(), plan)),
+                neighbors,
+            }
+        });
+    let queries: Vec<_> = queries.collect();
 
     let mut log = StepLog::new(ids.len())?;
     let shard_ids = split_range(ids, shard_point_count);
