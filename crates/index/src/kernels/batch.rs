@@ -106,20 +106,6 @@ impl<'a> RecordBatch<'a> {
         self.addresses[indexes].iter().map(to_record)
     }
 
-    fn get_prefetch_distance(&self) -> usize {
-        (PREFETCH_BYTES / self.record_bytes).max(GROUP_LEN)
-    }
-
-    /// The records that a kernel prefetches while it sums as many after `indexes`.
-    #[inline(always)]
-    pub fn get_next_prefetches(&self, indexes: Range<usize>) -> &[*const u8] {
-        let later_addresses = self
-            .addresses
-            .get(indexes.end + self.get_prefetch_distance()..);
-        let later_addresses = later_addresses.unwrap_or_default();
-        &later_addresses[..indexes.len().min(later_addresses.len())]
-    }
-
     #[inline(always)]
     fn prefetch_records(&self, addresses: &[*const u8]) {
         let mut offset = 0;
@@ -151,7 +137,7 @@ impl<'a> RecordBatch<'a> {
     ) {
         let (blocks, _) = levels.as_chunks();
         assert!(blocks.len() * size_of::<Block>() <= self.record_bytes);
-        let prefetch_distance = self.get_prefetch_distance();
+        let prefetch_distance = (PREFETCH_BYTES / self.record_bytes).max(GROUP_LEN);
         let (first_addresses, later_addresses) = self
             .addresses
             .split_at((start + prefetch_distance).min(self.len()));

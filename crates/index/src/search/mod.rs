@@ -1,7 +1,6 @@
 //! Candidate search over all local postings of a request.
 
 mod allowed_rows;
-mod bounds;
 mod centroid_range;
 mod effort;
 mod list_ranking;

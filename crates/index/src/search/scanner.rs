@@ -3,10 +3,9 @@
 
 use std::ops::Range;
 
-use liveshard_rows::retain_branchless;
+use liveshard_rows::{retain_branchless, run_vectorized};
 
 use super::LazyFilter;
-use super::bounds::{Bounder, CHUNK_LEN};
 use super::pool::{Estimate, Pool, combine_deviations};
 use super::probe_table::{Probe, ProbeTable};
 use super::sources::{BlockEntries, RowVisitor, SourcePostings, Sources};
@@ -23,6 +22,8 @@ const MAX_QUEUE_LEN: usize = 1 << 18;
 const QUEUE_CAPACITY: usize = 4096;
 /// Up to this many matches per group of lists, exact centroid scores cost less than estimates.
 const MAX_SCORED_MATCHES_PER_GROUP: usize = 3;
+/// Estimates are computed after this many codes, while the next codes arrive from memory.
+const CHUNK_LEN: usize = 32;
 
 pub struct Scanner<'a> {
     pub codebook: &'a Codebook,
@@ -50,6 +51,39 @@ fn estimate_score(query: &Query, probe: Probe, trailer: EntryTrailer, sum: i32) 
         probe.centroid_score + (trailer.scale * query.to_sign_dot(sum) + trailer.bias),
         combine_deviations(trailer.scale * probe.unit_deviation, tail_deviation),
     )
+}
+
+/// Stores for each entry at least the upper bound of its `estimate_score` under its list's probe.
+/// This runs for every scanned entry, so it has as few operations as possible.
+// Only as an argument of a function is `bounds` known not to overlap the other data.
+#[inline(never)]
+fn bound_scores<'a>(
+    query: &Query,
+    probe_table: &ProbeTable,
+    confidence: f32,
+    entries: impl Iterator<Item = (&'a [u8], i32)>,
+    bounds: &mut [f32],
+) {
+    let (offset, factor) = (query.to_sign_dot(0), query.get_sum_factor());
+    let has_tail = query.tail_length > 0.0;
+    let is_estimating = probe_table.is_estimating();
+    for (bound, (entry, sum)) in bounds.iter_mut().zip(entries) {
+        let trailer: EntryTrailer = read_trailer(entry);
+        let probe = probe_table.get_probe(trailer.get_list(probe_table.layout));
+        let sign_dot = factor * sum as f32 + (offset + confidence * probe.unit_deviation);
+        *bound = trailer.scale * sign_dot + (probe.centroid_score + trailer.bias);
+        if is_estimating {
+            // The centroid's margin is too narrow by itself, so a precise code doubles it.
+            let code_margin = trailer.scale * confidence * probe.unit_deviation;
+            *bound += (probe.centroid_margin - code_margin).max(0.0);
+        }
+        if has_tail {
+            *bound += confidence
+                * query
+                    .tail_weights
+                    .compute_deviation(trailer.get_tail_length());
+        }
+    }
 }
 
 impl<'a> Scanner<'a> {
@@ -138,7 +172,7 @@ impl<'a> Scanner<'a> {
     /// Returns the kernel's sum and the sort key of the score's upper bound for each queued entry.
     fn compute_upper_bounds(&mut self) -> (Vec<i32>, Vec<i32>) {
         let (query, entries) = (self.query, &self.queued_entries);
-        let (mut sums, mut keys) = (vec![0; entries.len()], vec![0; entries.len()]);
+        let (mut sums, mut bounds) = (vec![0; entries.len()], vec![0.0; entries.len()]);
         let has_sums = self.scores_on_demand || self.probe_table.is_estimating_on_demand();
         if has_sums {
             sum_selected(&query.levels, entries, 0, &mut sums);
@@ -150,14 +184,32 @@ impl<'a> Scanner<'a> {
                 false => self.probe_table.add_estimated_probes(lists),
             }
         }
-        let mut bounder = Bounder::new(query, &self.probe_table, self.pool.effort);
-        let chunks = sums.chunks_mut(CHUNK_LEN).zip(keys.chunks_mut(CHUNK_LEN));
-        for ((sums, keys), start) in chunks.zip((0..).step_by(CHUNK_LEN)) {
+        let effort = self.pool.effort;
+        for (index, (sums, bounds)) in sums
+            .chunks_mut(CHUNK_LEN)
+            .zip(bounds.chunks_mut(CHUNK_LEN))
+            .enumerate()
+        {
+            let start = index * CHUNK_LEN;
             if !has_sums {
                 sum_selected(&query.levels, entries, start, sums);
             }
-            bounder.compute_keys(entries, start, sums, keys);
+            let entries = entries
+                .iterate_records(start..start + sums.len())
+                .zip(sums.iter().copied());
+            bound_scores(query, &self.probe_table, effort.confidence, entries, bounds);
         }
+        let mut keys: Vec<i32> = bytemuck::cast_vec(bounds);
+        let slots = &mut keys[..];
+        run_vectorized(
+            #[inline(always)]
+            move || {
+                for key in slots {
+                    let bound = f32::from_bits(*key as u32);
+                    *key = to_sort_key(bound + effort.compute_margin(bound, 0.0));
+                }
+            },
+        );
         (sums, keys)
     }
 
