@@ -3,7 +3,7 @@
 use std::{borrow::Cow, cell::OnceCell, collections::BTreeSet};
 
 use liveshard_model::{JsonPath, PointId};
-use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, retain_branchless};
+use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, prefetch_pages, retain_branchless};
 
 use crate::{FieldIndex, field_values::Key, pair_tree::KeyRange};
 
@@ -133,11 +133,8 @@ impl RowTest<'_> {
         let slots = &mut rows[..];
         for start in (0..slots.len()).step_by(BATCH_LEN) {
             let batch = slots[start..].iter().take(BATCH_LEN);
-            cells.extend(batch.map(|&row| {
-                let cell = index.get_cell(row);
-                prefetch_address(cell);
-                (row, cell)
-            }));
+            cells.extend(batch.map(|&row| (row, index.get_cell(row))));
+            prefetch_pages(cells.iter().map(|&(_, cell)| std::ptr::from_ref(cell)));
             for (row, cell) in cells.drain(..) {
                 slots[match_count] = row;
                 match_count += usize::from(has_key_in_ranges(index.decode_cell(row, cell), ranges));

@@ -10,7 +10,9 @@ mod shared_array;
 mod vectorization;
 
 pub use bitset::Bitset;
-pub use prefetch::{CACHE_LINE_BYTES, prefetch_address, prefetch_reference_count, prefetch_slice};
+pub use prefetch::{
+    CACHE_LINE_BYTES, prefetch_address, prefetch_pages, prefetch_reference_count, prefetch_slice,
+};
 pub use row_set::RowSet;
 pub use shared_array::SharedArray;
 pub use vectorization::{extend_in_blocks, retain_branchless, run_vectorized};

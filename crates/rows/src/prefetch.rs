@@ -19,6 +19,14 @@ pub fn prefetch_address<T>(address: *const T) {
     }
 }
 
+/// A prefetch that misses the TLB does not retire until its page walk ends, and in a virtual machine that
+/// takes hundreds of nanoseconds. Walks overlap only if few instructions lie between their prefetches,
+/// so this loop does nothing else. See `journal/decisions/page-walks.md`.
+#[inline(always)]
+pub fn prefetch_pages<T>(addresses: impl Iterator<Item = *const T>) {
+    addresses.for_each(prefetch_address);
+}
+
 #[inline(always)]
 pub fn prefetch_slice<T>(values: &[T]) {
     let start = values.as_ptr().cast::<u8>();

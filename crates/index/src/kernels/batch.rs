@@ -5,12 +5,16 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use bytemuck::Pod;
-use liveshard_rows::{CACHE_LINE_BYTES, extend_in_blocks, prefetch_address};
+use liveshard_rows::{CACHE_LINE_BYTES, extend_in_blocks, prefetch_address, prefetch_pages};
 
 use super::BLOCK_DIMENSION;
 
 /// How far ahead the kernels prefetch. See `journal/decisions/search-cost.md`.
 const PREFETCH_BYTES: usize = 8192;
+/// How many addresses one call of `prefetch_pages` gets. Their lines and translations fit in the caches.
+const PAGE_BATCH_LEN: usize = 512;
+/// The host of a virtual machine may map its memory in such pages, whatever the guest uses.
+const PAGE_BYTES: usize = 4096;
 /// How many records are summed together.
 const GROUP_LEN: usize = 4;
 
@@ -19,6 +23,8 @@ pub struct RecordBatch<'a> {
     record_bytes: usize,
     /// Invariant: each address starts `record_bytes` bytes that are borrowed for `'a`.
     addresses: Vec<*const u8>,
+    /// The number of sequences of nearby records.
+    span_count: usize,
     records: PhantomData<&'a [u8]>,
 }
 
@@ -27,6 +33,7 @@ impl<'a> RecordBatch<'a> {
         Self {
             record_bytes,
             addresses: Vec::with_capacity(capacity),
+            span_count: 0,
             records: PhantomData,
         }
     }
@@ -38,6 +45,7 @@ impl<'a> RecordBatch<'a> {
 
     pub fn clear(&mut self) {
         self.addresses.clear();
+        self.span_count = 0;
     }
 
     /// Appends record `index` of `array`.
@@ -45,6 +53,7 @@ impl<'a> RecordBatch<'a> {
     pub fn push_record(&mut self, array: &'a [u8], index: usize) {
         let record = &array[index * self.record_bytes..][..self.record_bytes];
         self.addresses.push(record.as_ptr());
+        self.span_count += 1;
     }
 
     /// Appends the records `indexes` of `array`.
@@ -52,7 +61,9 @@ impl<'a> RecordBatch<'a> {
     pub fn push_listed(&mut self, array: &'a [u8], indexes: impl Iterator<Item = u32>) {
         let record_bytes = self.record_bytes;
         let get_address = |index| array[index as usize * record_bytes..][..record_bytes].as_ptr();
+        let len = self.len();
         self.addresses.extend(indexes.map(get_address));
+        self.span_count += self.len() - len;
     }
 
     /// Appends consecutive records of `array`.
@@ -61,6 +72,7 @@ impl<'a> RecordBatch<'a> {
         let record_bytes = self.record_bytes;
         let records =
             &array[indexes.start * record_bytes..][..indexes.len().strict_mul(record_bytes)];
+        self.span_count += usize::from(!indexes.is_empty());
         extend_in_blocks(&mut self.addresses, indexes.len(), |index| {
             records.as_ptr().wrapping_add(index * record_bytes)
         });
@@ -73,6 +85,7 @@ impl<'a> RecordBatch<'a> {
         let (record_bytes, span) = (self.record_bytes, 64 - mask.leading_zeros() as usize);
         let records = &array[first_index * record_bytes..][..span * record_bytes];
         let len = self.len() + mask.count_ones() as usize;
+        self.span_count += usize::from(mask != 0);
         loop {
             self.addresses.extend_from_slice(&[(); 4].map(|()| {
                 let offset = mask.trailing_zeros() as usize * record_bytes;
@@ -122,6 +135,20 @@ impl<'a> RecordBatch<'a> {
         }
     }
 
+    /// Prefetches about two records of each span, and one of each page, in batches. A batch precedes the
+    /// ordinary prefetches of its records, which start when a kernel sums those at `indexes`.
+    #[inline(never)]
+    fn prefetch_later_pages(&self, indexes: Range<usize>, prefetch_distance: usize) {
+        let max_stride = PAGE_BYTES.div_ceil(self.record_bytes);
+        let stride = (self.len() / (2 * self.span_count)).clamp(1, max_stride);
+        // A power of two needs no division.
+        let (addresses, shift) = (&self.addresses[prefetch_distance..], stride.ilog2());
+        let batch_mask = (PAGE_BATCH_LEN << shift) - 1;
+        let [start, end] = [indexes.start, indexes.end]
+            .map(|index| ((index + batch_mask) & !batch_mask).min(addresses.len()));
+        prefetch_pages(addresses[start..end].iter().copied().step_by(1 << shift));
+    }
+
     /// Computes one sum for each record from index `start`. Records are summed in groups, which
     /// share each load of `levels` and the horizontal additions. `add_block` adds the terms of
     /// `BLOCK_DIMENSION` dimensions to an accumulator.
@@ -143,6 +170,10 @@ impl<'a> RecordBatch<'a> {
             .split_at((start + prefetch_distance).min(self.len()));
         if start == 0 {
             self.prefetch_records(first_addresses);
+        }
+        // Every batch starts at a multiple of `PAGE_BATCH_LEN`.
+        if !later_addresses.is_empty() && start.wrapping_neg() % PAGE_BATCH_LEN < sums.len() {
+            self.prefetch_later_pages(start..start + sums.len(), prefetch_distance);
         }
         let mut later_groups = later_addresses.as_chunks::<GROUP_LEN>().0.iter();
         let (groups, tail) = self.addresses[start..][..sums.len()].as_chunks::<GROUP_LEN>();

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use liveshard_payload_index::{BoundFilter, EntrySelector, EntryWord};
 use liveshard_rows::{
-    CACHE_LINE_BYTES, Row, RowSet, extend_in_blocks, prefetch_address, prefetch_slice,
-    retain_branchless, run_vectorized,
+    CACHE_LINE_BYTES, Row, RowSet, extend_in_blocks, prefetch_address, prefetch_pages,
+    prefetch_slice, retain_branchless, run_vectorized,
 };
 
 use super::AllowedRows;
@@ -128,6 +128,8 @@ impl<'s> RunReader<'s> {
             }
             shard_runs.push((shard_index, start..runs.len()));
             if runs.len() >= MIN_BATCH_LEN || shard_index + 1 == sources.shard_sources.len() {
+                prefetch_pages(runs.iter().map(|run| run.bounds.as_ptr()));
+                prefetch_pages(runs.iter().map(|run| run.bounds[1..].as_ptr()));
                 for (shard_index, indexes) in shard_runs.drain(..) {
                     run_vectorized(
                         #[inline(always)]
@@ -340,8 +342,6 @@ impl<'s> RunReader<'s> {
 
 #[inline(always)]
 fn create_run(probe_index: u32, block_index: u32, bounds: &[u32; 2]) -> Run<'_> {
-    prefetch_address(&bounds[0]);
-    prefetch_address(&bounds[1]);
     Run {
         probe_index,
         block_index,

@@ -1,12 +1,13 @@
 //! Finds exactly the live entries that match a filter. The columns decide most of them, and the
 //! field indexes the others, so the result does not depend on the state of the columns.
 
+use std::ptr;
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use liveshard_rows::{Row, RowSet, prefetch_address, retain_branchless, run_vectorized};
+use liveshard_rows::{Row, RowSet, prefetch_pages, retain_branchless, run_vectorized};
 
 use super::{
     EntryColumns, FlagWord,
@@ -20,8 +21,8 @@ use crate::{
     row_test::{FieldFlag, RowTest},
 };
 
-/// How many words ahead their codes are prefetched.
-const PREFETCH_DISTANCE: usize = 64;
+/// The codes of this many words are prefetched together.
+const WORD_BATCH_LEN: usize = 256;
 /// A selector keeps the columns of this many required conditions. Later ones see few words.
 const MAX_RESOLVED_CONDITION_COUNT: usize = 8;
 
@@ -76,8 +77,8 @@ pub struct EntrySelector<'a> {
     live_rows: &'a RowSet,
     conditions: &'a [Expression<RowTest<'a>>],
     blocks: &'a [EntryBlock<'a>],
-    /// `EntryColumns::changed_words` of each block. Empty for one without columns.
-    changed_words: Vec<&'a [AtomicU64]>,
+    /// `EntryColumns::flags` and `changed_words` of each block. Empty for one without columns.
+    flags: Vec<(&'a [FlagWord], &'a [AtomicU64])>,
     /// For the first `conditions`, unless they are not leaves.
     leaf_columns: Vec<Option<LeafColumns<'a>>>,
 }
@@ -103,17 +104,18 @@ impl<'a> EntrySelector<'a> {
             Expression::Leaf(test) => Some(LeafColumns::new(test, blocks)),
             _ => None,
         };
-        let get_changed_words = |block: &EntryBlock<'a>| {
-            block
-                .columns
-                .map_or(&[][..], |columns| &columns.changed_words)
+        let get_flags = |block: &EntryBlock<'a>| {
+            let columns = block.columns;
+            columns.map_or(Default::default(), |columns| {
+                (&columns.flags[..], &columns.changed_words[..])
+            })
         };
         let first_conditions = conditions.iter().take(MAX_RESOLVED_CONDITION_COUNT);
         Self {
             live_rows,
             conditions,
             blocks,
-            changed_words: blocks.iter().map(get_changed_words).collect(),
+            flags: blocks.iter().map(get_flags).collect(),
             leaf_columns: first_conditions.map(resolve_columns).collect(),
         }
     }
@@ -144,10 +146,16 @@ impl<'a> EntrySelector<'a> {
 
     #[inline(always)]
     fn get_flags(&self, word: &EntryWord) -> &'a FlagWord {
-        let columns = self.blocks[word.block_index as usize].columns;
-        columns.map_or(&UNKNOWN_FLAGS, |columns| {
-            &columns.flags[word.word_index as usize]
-        })
+        let (flags, _) = self.flags[word.block_index as usize];
+        (flags.get(word.word_index as usize)).unwrap_or(&UNKNOWN_FLAGS)
+    }
+
+    #[inline(always)]
+    fn prefetch_flags<'b>(&self, words: impl Iterator<Item = &'b EntryWord>) {
+        let flags = &self.flags[..];
+        prefetch_pages(words.map(|word| {
+            (flags[word.block_index as usize].0.as_ptr()).wrapping_add(word.word_index as usize)
+        }));
     }
 
     /// Moves the entries that the columns do not describe out of `words`. It is the only read of the
@@ -156,15 +164,18 @@ impl<'a> EntrySelector<'a> {
     fn take_changed_entries(&self, words: &mut [EntryWord]) -> Vec<EntryWord> {
         let (mut positions, mut count) = (vec![0_u32; words.len()], 0);
         for (word, position) in words.iter().zip(0..) {
-            let summary =
-                self.changed_words[word.block_index as usize].get(word.word_index as usize / 64);
+            let summary = self.flags[word.block_index as usize]
+                .1
+                .get(word.word_index as usize / 64);
             let summary = summary.map_or(u64::MAX, |bits| bits.load(Relaxed));
             positions[count] = position;
             count += (summary >> (word.word_index % 64) & 1) as usize;
         }
-        for &position in &positions[..count] {
-            prefetch_address(self.get_flags(&words[position as usize]));
-        }
+        self.prefetch_flags(
+            positions[..count]
+                .iter()
+                .map(|&position| &words[position as usize]),
+        );
         let take_bits = |&position: &u32| {
             let word = &mut words[position as usize];
             let bits = word.bits & self.get_flags(word).changed_bits.load(Relaxed);
@@ -188,14 +199,9 @@ impl<'a> EntrySelector<'a> {
         undecided_words: &mut Vec<EntryWord>,
     ) {
         let slots = &mut words[..];
-        for word in slots.iter().take(PREFETCH_DISTANCE) {
-            prefetch_address(self.get_flags(word));
-        }
+        self.prefetch_flags(slots.iter());
         let mut count = 0;
         for position in 0..slots.len() {
-            if let Some(later) = slots.get(position + PREFETCH_DISTANCE) {
-                prefetch_address(self.get_flags(later));
-            }
             let word = slots[position];
             let live_bits = word.bits & self.get_flags(&word).live_bits;
             if let bits @ 1.. = live_bits & !word.certain {
@@ -215,7 +221,6 @@ impl<'a> EntrySelector<'a> {
             let rows =
                 &self.blocks[word.block_index as usize].rows[64 * word.word_index as usize..];
             for bit in iterate_bits(std::mem::take(&mut word.bits)) {
-                prefetch_address(&rows[bit]);
                 entries.push(UndecidedEntry {
                     row: &rows[bit],
                     position,
@@ -224,6 +229,7 @@ impl<'a> EntrySelector<'a> {
                 });
             }
         }
+        prefetch_pages(entries.iter().map(|entry| ptr::from_ref(entry.row)));
         let mut rows = Vec::with_capacity(entries.len());
         let mut apply_test = |test_bit: u32, retain_matches: &dyn Fn(&mut Vec<Row>)| {
             let is_pending = |entry: &UndecidedEntry| entry.pending_tests & test_bit != 0;
@@ -426,21 +432,30 @@ impl<'a> LeafColumns<'a> {
         test_bit: u32,
     ) -> usize {
         let (blocks, matchers) = (&self.blocks[..], &self.matchers[..]);
-        let prefetch_word = |word: &EntryWord| {
-            let (planes, index) = (&blocks[word.block_index as usize], word.word_index as usize);
-            prefetch_address(planes.first_plane.as_ptr().wrapping_add(index));
-            for plane in planes.later_planes {
-                prefetch_address(plane.as_ptr().wrapping_add(index));
+        let plane_count = blocks.iter().map(|planes| planes.later_planes.len()).max();
+        let prefetch_words = |words: &[EntryWord]| {
+            prefetch_pages(words.iter().map(|word| {
+                let plane = blocks[word.block_index as usize].first_plane;
+                plane.as_ptr().wrapping_add(word.word_index as usize)
+            }));
+            for plane_index in 0..plane_count.unwrap_or(0) {
+                prefetch_pages(words.iter().filter_map(|word| {
+                    let plane = blocks[word.block_index as usize]
+                        .later_planes
+                        .get(plane_index)?;
+                    Some(plane.as_ptr().wrapping_add(word.word_index as usize))
+                }));
             }
         };
-        words.iter().take(PREFETCH_DISTANCE).for_each(prefetch_word);
         run_vectorized(
             #[inline(always)]
             move || {
                 let mut count = 0;
                 for position in 0..words.len() {
-                    if let Some(later) = words.get(position + PREFETCH_DISTANCE) {
-                        prefetch_word(later);
+                    if position % WORD_BATCH_LEN == 0 {
+                        prefetch_words(
+                            &words[position..words.len().min(position + WORD_BATCH_LEN)],
+                        );
                     }
                     let mut word = words[position];
                     let (planes, index) =
