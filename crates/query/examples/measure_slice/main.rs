@@ -39,7 +39,7 @@ use catalog::{FILTER_NAMES, find_neighbors};
 use clap::Parser;
 use collection::{Collection, PARAMS};
 use futures::future::try_join_all;
-use liveshard_model::ClusterVersion;
+use liveshard_model::{ClusterVersion, ContentHash};
 use liveshard_runtime::Runtime;
 use liveshard_storage::{StorageContext, StorageOptions};
 use rayon::prelude::*;
@@ -92,7 +92,6 @@ struct StepLog {
 
 impl StepLog {
     fn new(point_count: usize) -> Result<Self> {
-        allocator::purge_arenas();
         let mut log = Self {
             start_time: Instant::now(),
             start_cpu_time: get_process_time(),
@@ -103,8 +102,10 @@ impl StepLog {
         Ok(log)
     }
 
-    /// Returns the current size of the process, and its peak since the previous call.
+    /// Returns the current size of the process, and its peak since the previous call. The former omits
+    /// the free pages that the allocator would return within 10 s.
     fn take_resident_bytes(&self) -> Result<(u64, u64)> {
+        allocator::purge_arenas();
         let status = procfs::process::Process::myself()?.status()?;
         std::fs::write("/proc/self/clear_refs", "5")?;
         let to_bytes =
@@ -147,7 +148,9 @@ async fn main() -> Result<()> {
     let options = Options::parse();
     let runtime = Runtime::from_host(&options.data_directory)?;
     runtime.raise_cluster_version(ClusterVersion::LATEST);
+    let start_time = Instant::now();
     let context = StorageContext::open(runtime.clone(), StorageOptions::default()).await?;
+    eprintln!("stored codebooks: {:.1?}", start_time.elapsed());
     let collection = Arc::new(Collection::new(options.point_count));
     let cache = Cache {
         directory: Some(options.data_directory.clone()),
@@ -164,8 +167,13 @@ async fn main() -> Result<()> {
         .await)
             .to_bytes()
     };
-    let codebook = cache.load_content("codebook", train).await?;
-    let codebook = context.get_codebook_store().save_codebook(codebook).await?;
+    let content = cache.load_content("codebook", train).await?;
+    let store = context.get_codebook_store();
+    let codebook = match store.get_codebook(ContentHash::from_content(&content)) {
+        Some(stored) => stored,
+        None => store.save_codebook(content.clone()).await?,
+    };
+    drop(content);
     eprintln!("{:?}", codebook.get_codebook());
 
     let shard_point_count = options.point_count / options.shard_count;

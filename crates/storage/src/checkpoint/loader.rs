@@ -20,7 +20,7 @@ use super::{
     point_lookups::{open_record_files, restore_lookups},
     row_table::{
         POINT_FORMAT, PointFile, RowFile, RowTables, TableKey, compute_row_weight,
-        compute_sparse_weight,
+        compute_sparse_weight, share_equal_rows,
     },
     validation::{check_invariant, validate_view},
 };
@@ -147,7 +147,7 @@ pub(super) async fn load_checkpoint(
             let Some((key, files, index)) = table else {
                 continue;
             };
-            let mut rows = files.iter().flat_map(|file| &file.valid_rows);
+            let mut rows = files.iter().flat_map(|file| &*file.valid_rows);
             check_invariant(
                 rows.all(|row| view.get_live_rows().contains(row)),
                 "a point for each indexed row",
@@ -186,6 +186,7 @@ pub(super) async fn load_checkpoint(
             }
             checkpoint.row_tables.insert(key, files);
         }
+        share_equal_rows(&mut checkpoint.row_tables);
         Ok(Replica::new(
             directory,
             State::new(context, view, layouts, now),
@@ -320,8 +321,8 @@ async fn load_row_file<T: Send + 'static, E: ToString + 'static>(
         let valid_rows = load_file(&mut value, content, &mut obsolete_rows)?;
         let row_file = RowFile {
             file,
-            obsolete_rows: obsolete_rows.finish_file(&valid_rows),
-            valid_rows,
+            obsolete_rows: Arc::new(obsolete_rows.finish_file(&valid_rows)),
+            valid_rows: Arc::new(valid_rows),
             mean_row_weight: 1.0,
         };
         Ok::<_, E>(((value, obsolete_rows), row_file))
@@ -422,7 +423,9 @@ fn load_field_file(
             continue;
         }
         check_invariant(
-            !loaded_rows.contains(row) && rows.insert(row) && values.is_valid(),
+            !loaded_rows.contains(row)
+                && (rows.try_push(row).is_ok() || rows.insert(row))
+                && values.is_valid(),
             "distinct rows with sorted values",
         )?;
         let term_count = values.get_term_count();
@@ -510,7 +513,7 @@ fn load_sparse_file(
 }
 
 fn attach_sparse_file(column: &mut VectorColumn, file: &mut RowFile, part: Part) -> io::Result<()> {
-    let rows = &file.valid_rows;
+    let rows = &*file.valid_rows;
     check_invariant(
         rows.iter().all(|row| column.unindexed_rows.contains(row)),
         "a distinct vector for each posting",

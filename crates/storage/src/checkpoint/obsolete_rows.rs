@@ -33,16 +33,17 @@ pub(super) fn describe_tables(
     let describe_table = |(key, files): (&TableKey, &Vec<RowFile>)| {
         let get_hash = |file: &RowFile| file.file.get_descriptor().hash;
         let Some(removed_rows) = removed_rows.as_mut().filter(|_| !key.is_vector_index()) else {
-            let entries = (files.iter()).map(|file| (get_hash(file), file.obsolete_rows.clone()));
+            let entries =
+                (files.iter()).map(|file| (get_hash(file), (*file.obsolete_rows).clone()));
             return (key.clone(), entries.collect());
         };
         let (mut entries, mut later_rows) = (Vec::new(), RoaringBitmap::new());
         for file in files.iter().rev() {
-            let rows = &file.obsolete_rows - &later_rows;
-            // Only files that a release up to 0.3.0 has listed can precede an older one.
+            let rows = &*file.obsolete_rows - &later_rows;
+            // A file can precede an older one, if a manifest without `removed_rows` had that order.
             let listed_rows = rows.iter().filter(|&row| live_rows.contains(row)).collect();
             *removed_rows |= rows - &listed_rows;
-            later_rows |= &file.valid_rows;
+            later_rows |= &*file.valid_rows;
             entries.push((get_hash(file), listed_rows));
         }
         entries.reverse();

@@ -67,8 +67,9 @@ pub(super) enum TableKey {
 #[derive(Clone)]
 pub(super) struct RowFile {
     pub file: Arc<StoredFile>,
-    pub valid_rows: RoaringBitmap,
-    pub obsolete_rows: RoaringBitmap,
+    /// See `share_equal_rows`.
+    pub valid_rows: Arc<RoaringBitmap>,
+    pub obsolete_rows: Arc<RoaringBitmap>,
     pub mean_row_weight: f64,
 }
 
@@ -87,14 +88,32 @@ impl RowFile {
 /// Marks `changed_rows` as obsolete, and removes the files without a valid row.
 pub(super) fn invalidate_rows(files: &mut Vec<RowFile>, changed_rows: &RoaringBitmap) {
     files.retain_mut(|file| {
-        file.obsolete_rows |= &file.valid_rows & changed_rows;
-        file.valid_rows -= changed_rows;
+        let rows = &*file.valid_rows & changed_rows;
+        if !rows.is_empty() {
+            file.obsolete_rows = Arc::new(&*file.obsolete_rows | &rows);
+            file.valid_rows = Arc::new(&*file.valid_rows - &rows);
+        }
         !file.valid_rows.is_empty()
     });
 }
 
 /// The files of a table are in the order of their creation, which `obsolete_rows.rs` relies on for size.
 pub(super) type RowTables = BTreeMap<TableKey, Vec<RowFile>>;
+
+/// The points and most field indexes have files of the same rows. Once most points have been updated,
+/// their bitmaps take over 3 bytes per point and table.
+pub(super) fn share_equal_rows(tables: &mut RowTables) {
+    let mut distinct_rows = BTreeMap::new();
+    for file in tables.values_mut().flatten() {
+        for rows in [&mut file.valid_rows, &mut file.obsolete_rows] {
+            let key = (rows.len(), rows.min(), rows.max());
+            let first_rows = distinct_rows.entry(key).or_insert_with(|| rows.clone());
+            if first_rows == rows {
+                *rows = first_rows.clone();
+            }
+        }
+    }
+}
 
 /// Which intact files a checkpoint writes again, to merge them or to free their obsolete rows.
 #[derive(Clone, Copy, PartialEq)]
@@ -161,7 +180,7 @@ pub(super) fn plan_tables(
             ),
             TableKey::Field(_) if previous.omitted_tables.lock().contains_key(&key) => {
                 let mut rows: RoaringBitmap = view.get_live_rows().iter().collect();
-                files.iter().for_each(|file| rows -= &file.valid_rows);
+                files.iter().for_each(|file| rows -= &*file.valid_rows);
                 rows |= &changes.point_rows;
                 key.plan_table(view, files, &rows, max_file_rows, rewrites)
             }
@@ -220,7 +239,7 @@ impl TableKey {
             .collect();
 
         for (_, file) in files.extract_if(.., |(_, file)| file.file.is_suspect()) {
-            rows |= file.valid_rows;
+            rows |= &*file.valid_rows;
         }
         for (_, file) in files
             .extract_if(.., |(_, file)| {
@@ -228,7 +247,7 @@ impl TableKey {
             })
             .take(MAX_COLLECTED_FILES)
         {
-            rows |= file.valid_rows;
+            rows |= &*file.valid_rows;
         }
         let field_index = match &self {
             Self::Field(path) => view.get_field_index(path),
@@ -250,7 +269,7 @@ impl TableKey {
             _ => count_merged_files(&weights, new_weight, max_file_rows),
         };
         for (_, file) in files.drain(..merged_count) {
-            rows |= file.valid_rows;
+            rows |= &*file.valid_rows;
         }
         files.sort_by_key(|&(position, _)| position);
         let new_files = (rows.iter())

@@ -8,7 +8,6 @@ use std::{
 
 use liveshard_model::{ClusterVersion, Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{Backoff, SpacePurpose};
-use roaring::RoaringBitmap;
 
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
@@ -16,7 +15,9 @@ use super::{
     obsolete_rows::describe_tables,
     omitted_tables::{collect_omitted_tables, list_obsolete_fields},
     queue::{CheckpointRequest, RowChanges},
-    row_table::{PlannedFile, Rewrites, RowFile, RowTables, TableKey, plan_tables},
+    row_table::{
+        PlannedFile, Rewrites, RowFile, RowTables, TableKey, plan_tables, share_equal_rows,
+    },
 };
 use crate::{
     View,
@@ -235,8 +236,8 @@ async fn write_row_tables(
             files.push(RowFile {
                 file,
                 mean_row_weight: weight as f64 / valid_rows.len() as f64,
-                valid_rows,
-                obsolete_rows: RoaringBitmap::new(),
+                valid_rows: Arc::new(valid_rows),
+                obsolete_rows: Arc::default(),
             });
         }
         row_tables.insert(plan.key, files);
@@ -253,9 +254,10 @@ async fn fits_above_reserve(replica: &Replica, size_bytes: u64) -> Result<bool> 
 /// `max_listed_count` is that of `describe_tables`.
 fn assemble_checkpoint(
     request: &CheckpointRequest,
-    row_tables: RowTables,
+    mut row_tables: RowTables,
     max_listed_count: u64,
 ) -> Checkpoint {
+    share_equal_rows(&mut row_tables);
     let view = &request.view;
     let record_files = view
         .iterate_logs()
