@@ -202,13 +202,14 @@ async fn main() -> Result<()> {
             ids,
         )
     });
-    let mut shards = try_join_all(opening).await?;
+    let shards = try_join_all(opening).await?;
     log.print_step("open")?;
-    for shard in &mut shards {
-        if shard.upload_points().await? {
-            log.print_step("upload")?;
-        }
-    }
+    let uploads = shards
+        .into_iter()
+        .map(|mut shard| tokio::spawn(async move { shard.upload_points().await.map(|()| shard) }));
+    let results = try_join_all(uploads).await?.into_iter();
+    let mut shards = results.collect::<Result<Vec<_>>>()?;
+    log.print_step("upload")?;
     wait_until_settled(&mut shards).await?;
     log.print_step("merge")?;
     let write_count = options.aging_seconds * options.write_rate / options.shard_count as f64;

@@ -80,8 +80,8 @@ impl Shard {
         })
     }
 
-    /// Writes the missing points, and returns whether there were any.
-    pub async fn upload_points(&mut self) -> Result<bool> {
+    /// Writes the missing points.
+    pub async fn upload_points(&mut self) -> Result<()> {
         let first_id = self.ids.start + self.store.load_view().get_live_rows().len();
         for ids in split_range(first_id..self.ids.end, 128 * UPLOAD_BATCH_LEN) {
             let points: Vec<_> = (ids.into_par_iter())
@@ -95,7 +95,7 @@ impl Shard {
         if first_id < self.ids.end {
             self.save_checkpoint().await?;
         }
-        Ok(first_id < self.ids.end)
+        Ok(())
     }
 
     pub async fn save_checkpoint(&mut self) -> Result<()> {
