@@ -161,7 +161,15 @@ async fn main() -> std::io::Result<()> {
 }
 
 fn read_vectors(path: &Path, dimension: usize, count: usize) -> std::io::Result<Vec<Vec<f32>>> {
-    Ok(std::fs::read(path)?[8..]
+    let content = std::fs::read(path)?;
+    if content.get(4..8) != Some(&(dimension as u32).to_le_bytes()) {
+        let message = format!(
+            "{} has no header of --dimension {dimension}",
+            path.display()
+        );
+        return Err(std::io::Error::other(message));
+    }
+    Ok(content[8..]
         .chunks_exact(4 * dimension)
         .take(count)
         .map(bytemuck::pod_collect_to_vec)

@@ -51,6 +51,8 @@ use training::train_on_ids;
 const QUERY_COUNT: usize = 1000;
 /// Suffices for all filters at a budget of 800. A shorter plan moves ranking into the measured part.
 const PLANNED_LIST_COUNT: usize = 16_384;
+/// Within this time, an idle shard merges its deltas and updates its columns.
+const COLUMN_UPDATE_DELAY: Duration = Duration::from_secs(32);
 
 #[derive(Parser)]
 pub struct Options {
@@ -143,6 +145,19 @@ async fn wait_until_settled(shards: &mut [Shard]) -> Result<()> {
     Ok(())
 }
 
+/// Applies `write_count` writes to each shard, as fast as possible.
+async fn apply_writes(shards: &mut [Shard], write_count: f64) -> Result<()> {
+    for batch in split_range(0..write_count as usize, 256) {
+        for shard in &mut *shards {
+            shard.change_points(batch.len()).await?;
+            if shard.store.is_checkpoint_due() {
+                shard.save_checkpoint().await?;
+            }
+        }
+    }
+    Ok(())
+}
+
 #[tokio::main]
 async fn main() -> Result<()> {
     let options = Options::parse();
@@ -212,14 +227,18 @@ async fn main() -> Result<()> {
     log.print_step("upload")?;
     wait_until_settled(&mut shards).await?;
     log.print_step("merge")?;
-    let write_count = options.aging_seconds * options.write_rate / options.shard_count as f64;
-    for batch in split_range(0..write_count as usize, 256) {
-        for shard in &mut shards {
-            shard.change_points(batch.len()).await?;
-            if shard.store.is_checkpoint_due() {
-                shard.save_checkpoint().await?;
-            }
-        }
+    if options.aging_seconds > 0.0 {
+        let shard_write_rate = options.write_rate / options.shard_count as f64;
+        apply_writes(&mut shards, options.aging_seconds * shard_write_rate).await?;
+        // Accelerated writes leave the postings and the columns as a bulk load does. At the real rate,
+        // there is one delta, and the columns lack the changes of up to a minute.
+        tokio::time::sleep(COLUMN_UPDATE_DELAY).await;
+        wait_until_settled(&mut shards).await?;
+        apply_writes(
+            &mut shards,
+            COLUMN_UPDATE_DELAY.as_secs_f64() * shard_write_rate,
+        )
+        .await?;
     }
     wait_until_settled(&mut shards).await?;
     log.print_step("aging")?;
