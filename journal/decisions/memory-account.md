@@ -85,5 +85,5 @@ One node with two shards, single runs on a busy machine:
 Work first borrowed from the memtables too. A step then lowered their limit by its own reservation, gave up its turn because they were full, and so
 raised the limit again, forever. `concurrent_large_writes_complete` caught that.
 
-After a training, the node of 768 MiB still reached 651 MiB at an estimate of 273 MiB, while it encoded its vectors again. That peak is unexplained and
-uncharged, and only the measured shortage bounds it. The planner still ignores memory.
+After a training, the node of 768 MiB still reached 651 MiB at an estimate of 273 MiB, while it encoded its vectors again. [The indexing job](retraining-large-collections.md)
+held the previous postings, and no longer does. The planner still ignores memory.

@@ -53,6 +53,4 @@ Encoding a vector takes 75 µs, so the 2% to 8% more for storing it are under 2%
 
 ## Not built
 
-- **Smaller manifests.** Each file of a row table lists its obsolete rows at 2 bytes each. After 4.5 writes per point, that was 16.7 MB for 2.5 million
-  points and four fields. One bit per row of the file would be five times smaller, but needs a new format.
-- **Opening in parallel.** The files of one table are still loaded one after the other.
+Smaller manifests and opening in parallel [came later](large-replicas.md).
