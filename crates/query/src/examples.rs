@@ -31,6 +31,8 @@ const MAX_SCANNED_POINT_COUNT: f64 = 4_096.0;
 
 /// The number of candidates beyond `limit` in the first round, per anchor and at the default effort.
 const EXTRA_CANDIDATE_COUNT: usize = 256;
+/// The same for `best_score`, whose hits are the nearest neighbors that no negative example excludes.
+const EXTRA_BEST_SCORE_CANDIDATE_COUNT: usize = 64;
 
 /// Each round has this many times the candidates of the previous one.
 const CANDIDATE_GROWTH_FACTOR: usize = 4;
@@ -264,11 +266,15 @@ fn compute_example_score(examples: &Examples<Scorer>, vector: &[f32]) -> Result<
 impl ExampleRequest {
     /// The number of candidates in each round, up to `max_count`.
     fn iterate_candidate_counts(&self, max_count: usize) -> impl Iterator<Item = usize> + use<> {
+        let default_count = match self.examples.scoring {
+            ExampleScoring::BestScore => EXTRA_BEST_SCORE_CANDIDATE_COUNT,
+            _ => EXTRA_CANDIDATE_COUNT,
+        };
         let extra_count = match self.effort {
             SearchEffort::Scaled(percent) | SearchEffort::Budgeted(percent, _) => {
-                EXTRA_CANDIDATE_COUNT * percent.max(1) as usize / 100
+                default_count * percent.max(1) as usize / 100
             }
-            SearchEffort::Default | SearchEffort::Exact => EXTRA_CANDIDATE_COUNT,
+            SearchEffort::Default | SearchEffort::Exact => default_count,
         };
         itertools::iterate(self.limit + extra_count, |count| {
             count * CANDIDATE_GROWTH_FACTOR
