@@ -96,3 +96,12 @@ Five passes under 225 write requests per second, with three replicas, reported n
 A wrong guess: the first error message advised turning `prevent_unoptimized` off. The points then stayed
 hidden, and `deferred_points` disappeared, so the new code also reported "equal" with 400 of 3,000. In that
 state, `points_count` is now compared with the exact count. It is approximate, so it is not used otherwise.
+
+## Aliases
+
+A pass creates the missing aliases last, and only if it is complete. Making them equal, as for indexes, was not built: an alias belongs to the whole cluster, so a pass could
+redirect live traffic, and a migration into a second collection beside a live one could no longer verify. A conflict is therefore a warning.
+
+Trial with Qdrant 1.18.3: 30,000 points in 3 shards, two named dense vectors (one `float16`), BM25 vectors, a stemmed text index with phrases, an alias, and strict mode with
+`upsert_max_batchsize: 100` and without exact search. A client wrote through the alias 90 to 150 times per second during the copy and one update. After a pause and another update,
+`--verify` passed, and 800 text and phrase filters returned equal ids through the alias on both sides.

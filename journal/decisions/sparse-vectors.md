@@ -68,8 +68,27 @@ version spent 22% of its search time on the cache misses of one binary search. T
 
 Building costs 3 µs per vector, merging 1.5 µs and loading 0.3 µs. A file has 395 bytes per vector.
 
-With 64 shards, a search of 500,000 real passages costs 2.1 ms instead of 0.5 ms. The probable cause is that each term is looked up in
-every segment of every shard, once for `idf` and once for the search. The plan now looks up only the first shard, which was not timed alone.
+## Short passages
+
+The figures above are for long lists. On 1 million real passages of 12 words, most windows have a few postings, and the cost was per window and per segment:
+clearing and scanning 4,096 scores, two allocations, and a binary search per term. These changes were made together, and not timed separately:
+
+- A window of at most 1,024 postings computes no bounds. Its lists are added, and read again to collect and reset the sums. Windows have 8,192 scores.
+- The scores stay cleared between searches, in one buffer per thread.
+- A directory on the high bits of an index replaces the binary search, and the lookups of a query's terms are prefetched together. It is derived on loading, so files are unchanged.
+- The counts for `idf` no longer copy the removed ordinals of each segment unless they need them.
+
+| ms of server CPU, three runs on the same files | 1 shard | Filtered | 64 shards | Filtered |
+| --- | --- | --- | --- | --- |
+| Before | 0.53 to 0.59 | 0.83 to 0.92 | 1.93 to 2.12 | 2.25 to 2.90 |
+| After | 0.25 to 0.30 | 0.41 to 0.50 | 0.52 to 0.62 | 0.80 to 0.90 |
+
+The loop over postings is now a quarter of the time, and reading the ids of hits, which break ties, 7%. Long lists were not timed again.
+
+[The manual](../../docs/sparse-vectors.md#cost) has the comparison with Qdrant. The machine's load was about 90 on 32 CPUs, and equal runs differed by up to 2.5 times.
+In each round, liveshard's figure is the last of three consecutive runs, and Qdrant's is its first. With one shard, the dense half is nearly all of a hybrid query's cost.
+Qdrant was built with the registry's `raft` and `tonic`, which needed two edits outside its search code. Its scores were 0.01% lower in a sampled query, so the tool reports them as
+inexact. The probable cause is that its `idf` omits the 485 empty vectors.
 
 ## Other suites
 
