@@ -7,6 +7,7 @@ mod calibration;
 mod distribution;
 mod encoding;
 mod manager;
+mod miss_counts;
 mod recall;
 mod sampling;
 mod schedule;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     manager::{CodebookManager, Measurements},
+    miss_counts::MissCounts,
     sampling::{collect_sample, run_on_vector},
 };
 
@@ -188,7 +189,7 @@ impl RecallProbe<'_> {
         queries: &[SampledQuery],
         effort: SearchEffort,
     ) -> CollectionResult<Vec<Option<f32>>> {
-        let results = (self.search_queries(queries.iter().collect(), effort, 0)).await?;
+        let results = (self.search_queries(&Vec::from_iter(queries), effort, 0)).await?;
         let get_last = |similarities: &Vec<f32>| similarities.get(self.limit - 1).copied();
         Ok(results.iter().map(get_last).collect())
     }
@@ -203,21 +204,21 @@ impl RecallProbe<'_> {
         let injected_miss_count =
             20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
         let neighbor_count = self.limit - self.own_hit_count;
-        let (queries, thresholds): (_, Vec<f32>) = (queries.iter().zip(thresholds))
+        let (queries, thresholds): (Vec<_>, Vec<f32>) = (queries.iter().zip(thresholds))
             .filter_map(|(query, &threshold)| Some((query, threshold?)))
             .unzip();
-        let results = (self.search_queries(queries, effort, injected_miss_count)).await?;
-        let count_missed = |(similarities, threshold): (&Vec<f32>, f32)| {
+        let results = (self.search_queries(&queries, effort, injected_miss_count)).await?;
+        let mut miss_counts = MissCounts::default();
+        for ((query, similarities), threshold) in queries.iter().zip(results).zip(thresholds) {
             let worse_hits = similarities.iter().filter(|&&value| value < threshold);
-            worse_hits.count().min(neighbor_count)
-        };
-        let missed_count: usize = results.iter().zip(thresholds).map(count_missed).sum();
-        Ok(1.0 - missed_count as f32 / (results.len() * neighbor_count).max(1) as f32)
+            miss_counts.add_search(&query.filter, worse_hits.count().min(neighbor_count));
+        }
+        Ok(miss_counts.compute_recall(neighbor_count))
     }
 
     async fn search_queries(
         &self,
-        queries: Vec<&SampledQuery>,
+        queries: &[&SampledQuery],
         effort: SearchEffort,
         offset: usize,
     ) -> CollectionResult<Vec<Vec<f32>>> {
