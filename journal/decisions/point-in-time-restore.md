@@ -32,3 +32,71 @@ that was acknowledged before that reading.
 
 **Why a backup and a chain belong together.** A scheduled backup records each shard's segment from before its capture, and the one that has the
 hash of its manifest. A replay must pass through both.
+
+## Splits
+
+The first version (adaf0291) ended a parent's chain at its cutover, and waited for a backup of the children. The gap was a few seconds, but
+until that backup was complete, nothing after the split could be restored. For 40 TB that is hours, so the store alone missed its 10 s.
+
+| Option | Result |
+| --- | --- |
+| Replay the children's writes onto the parent's layout | Rejected by reasoning: two children reuse versions, which writes by filter compare. |
+| Delete the siblings' points first, as a live child does | Rejected by reasoning: a live child gets the outcome of each write from its parent. The archive has no outcomes, and one missing id rejects a whole batch. |
+| Replay the whole parent, delete the siblings' points, and continue with the child's log | Chosen (f23c02bd). Each child's founder holds a whole parent for a while, so a split still causes a backup. |
+
+The cutover freezes the parent's cursor. Its last segment names the seed and the number of the children's chains, and every replica of a child
+derives the same first cursor from the parent's state, so no entry lies between the chains.
+
+## Wrong guesses
+
+| Guess | What showed it | Change |
+| --- | --- | --- |
+| A new replica can wait for the archive through the source of its checkpoint | 4 of 200 random seeds had a gap. In the one that was traced, the source crashed, which ended the wait, and drops then left only the new replica. | It asks all replicas. 2 of 400 seeds remained. |
+| A low disk should retain nothing for the archive | Both remaining seeds had full disks. Disks fill evenly, so a low cluster would have had gap after gap, each with a backup. | It retains entries while the cursor has advanced within 15 s. None of 61 seeds with splits then had a gap; the others were not counted again. |
+| A restore needs only the last backup before its time | After all clocks had been 48 hours ahead, `latest` chose the backup from that period and lost later writes. | `latest` ignores backups from the future, and a restore falls back to any backup that covers its time. |
+
+## Measurements
+
+Three nodes, the client and SeaweedFS shared 4 CPUs of a busy machine, so only CPU time and correctness mean much. The release build had no LTO.
+The collection had 100,000 points of 256 dimensions in 4 shards with 3 replicas. Each write was an upsert of 10 points.
+
+The CPU time of all nodes per write, at 100 writes/s, in alternating periods of 16 s. The store's CPU time is excluded.
+
+| Without a schedule, ms | 6.81 | 6.88 | 7.01 | 7.39 | 8.36 | 7.66 |
+| --- | --- | --- | --- | --- | --- | --- |
+| With one, ms | 7.29 | 9.31 | 7.45 | 8.04 | 7.74 | 7.74 |
+
+The median difference is +7%, and the range is -7% to +35%. Each period with a schedule began 2 s after a backup, and the cause of the outlier is unknown.
+A time adds about 10 bytes to a command.
+
+| Step | First run | Second run |
+| --- | --- | --- |
+| Writes and searches during a restore to a time and a split | 4,538 and 1,463 | 2,077 and 831 |
+| Failed requests | 0 | 0 |
+| The restore under load, with about 30 s of log | 35.6 s | 12.8 s |
+| Points with a revision that the client's record excludes | 0 | 0 |
+| Write p99 before and during that restore | Not recorded | 30 ms, 56 ms |
+| The window's end before the kill of all nodes | 0.8 s | 3.6 s |
+| Restores to a time in a new cluster | 24.9 s, not checked | 9.2 s twice, 0 wrong points |
+| The restore of a backup without a replay, in that cluster | Not run | 5.1 s |
+
+The first run's client aimed at 100 writes/s and reached 61; the second sent 50.
+
+## Verification
+
+450 random seeds passed, a third of them with splits. Each of five planted bugs failed a scripted test: no deduplication in the replay, no
+retention, none on a low disk, no wait of a new replica, and no version offset after a split.
+
+The two new tasks of each node watch the map, and `tokio::sync::watch` draws from the simulator's random numbers. So earlier seeds keep their
+scenarios and workloads, but not their traces.
+
+## What remains
+
+- No shard of several GB and no day of log has been replayed. A replay is one task per replica, and validates its points before and after.
+- A restore shows all its bytes as staged during the replay, and restarts the replay after a crash.
+- A wrong clock is not detected. A node that is an hour ahead ends replays early for that hour, without an error.
+- A shard without a quorum ends the window of its whole collection until it returns.
+- A split during an outage of the store leaves a gap, because the parents are retired without their last segments.
+- The buffers of uploads, 32 MiB per node or two copies of one larger entry, are not in the memory account.
+- Segments are not compressed or merged, and `backup verify` does not read them. A directory store keeps the temporary file of an interrupted segment.
+- Collections that are deleted or unscheduled never expire.
