@@ -41,4 +41,4 @@ Mixed ones gain nothing, and their best p99 is higher. The gains of single chang
    conditions 115 kB. A plan can have 8,192 lists, or 56 kB for each of 40 nodes, and its learned length charges the same for each doubling whatever its size.
    The goal was 65 kB. Half of 1,500 searches/s with the price filter raised the p99 from 316 ms to 1,048 ms.
 
-Next to try: charge a plan by its bytes, and send list ids without scores. Neither was built.
+[compact-plans.md](compact-plans.md) has what followed.

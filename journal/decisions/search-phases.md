@@ -43,7 +43,7 @@ planning then took 8.4% of a filtered search, although most of those scan all ma
 the groups spent another 4.2% on ranking again. Filtered searches were 4% to 11% slower than without phases.
 
 Predicting the need would repeat the index's cost model. Instead each group reports a shortfall, and the coordinator adjusts one count for
-each class of searches until the shortfalls cost as much as a longer plan.
+each class of searches until the shortfalls cost as much as a longer plan. [compact-plans.md](compact-plans.md) has replaced that rule.
 
 ## Results
 
