@@ -54,6 +54,7 @@ derives the same first cursor from the parent's state, so no entry lies between 
 | A new replica can wait for the archive through the source of its checkpoint | 4 of 200 random seeds had a gap. In the one that was traced, the source crashed, which ended the wait, and drops then left only the new replica. | It asks all replicas. 2 of 400 seeds remained. |
 | A low disk should retain nothing for the archive | Both remaining seeds had full disks. Disks fill evenly, so a low cluster would have had gap after gap, each with a backup. | It retains entries while the cursor has advanced within 15 s. None of 61 seeds with splits then had a gap; the others were not counted again. |
 | A restore needs only the last backup before its time | After all clocks had been 48 hours ahead, `latest` chose the backup from that period and lost later writes. | `latest` ignores backups from the future, and a restore falls back to any backup that covers its time. |
+| A deleted collection ranks above an alias with its name | An independent test ended the runbook for a bad feed with such an alias, and `latest` then restored the bad feed. | The deleted collection serves only the times until the end of its last window. |
 
 ## Measurements
 

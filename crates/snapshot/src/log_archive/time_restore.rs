@@ -27,17 +27,24 @@ struct History {
     backups: Vec<ScheduledBackup>,
     /// The collection of this cluster that still writes the archive of the last backup.
     collection: Option<Arc<Collection>>,
+    /// If `backups` are those of an alias, the windows of the deleted collection that had its name.
+    earlier_windows: Vec<RestoreWindow>,
 }
 
 pub async fn list_restore_windows(
     snapshots: Arc<SnapshotCoordinator>,
     source: ArchiveSource,
 ) -> Result<Vec<RestoreWindow>> {
-    let history = load_history(&snapshots, &source).await?;
+    let history = load_history(&snapshots, &source, None).await?;
     let store = snapshots.repository.require_store()?;
-    Ok(merge_windows(
-        &compute_base_windows(store, &history.backups).await?,
-    ))
+    let base_windows = compute_base_windows(store, &history.backups).await?;
+    let mut windows = history.earlier_windows;
+    let min_time = windows.last().map_or(Duration::ZERO, |last| last.end_time);
+    for mut window in merge_windows(&base_windows) {
+        window.start_time = window.start_time.max(min_time);
+        windows.extend((window.start_time <= window.end_time).then_some(window));
+    }
+    Ok(windows)
 }
 
 pub async fn restore_to_time(
@@ -77,7 +84,8 @@ async fn plan_restore(
     let History {
         backups,
         collection,
-    } = load_history(snapshots, &request.source).await?;
+        ..
+    } = load_history(snapshots, &request.source, request.time).await?;
     let name = &backups[0].collection_name;
     let mut time = request.time.unwrap_or(now);
     let create_error = |time, cause: &str| {
@@ -162,13 +170,27 @@ async fn compute_base_windows(
     compute_windows(store, &bases).await
 }
 
-/// The result has a backup.
-async fn load_history(snapshots: &SnapshotCoordinator, source: &ArchiveSource) -> Result<History> {
+/// The result has a backup. An alias selects a deleted collection of its name until the end of that
+/// collection's last window, and its own collection for `None` and for later times.
+async fn load_history(
+    snapshots: &SnapshotCoordinator,
+    source: &ArchiveSource,
+    time: Option<Duration>,
+) -> Result<History> {
     let store = snapshots.repository.require_store()?;
     let mut backups = store.list_scheduled_backups().await?;
     backups.retain(|backup| backup.is_complete);
     let map = snapshots.cluster.load_map();
-    let backups = select_backups(&map, backups, source)?;
+    let (mut backups, aliased_backups): (Vec<_>, Vec<_>) = (select_backups(&map, backups, source)?
+        .into_iter())
+    .partition(|backup| backup.collection_name == source.collection_name);
+    let mut earlier_windows = Vec::new();
+    if !aliased_backups.is_empty() {
+        let windows = merge_windows(&compute_base_windows(store, &backups).await?);
+        if (time.zip(windows.last())).is_none_or(|(time, last)| time > last.end_time) {
+            (backups, earlier_windows) = (aliased_backups, windows);
+        }
+    }
     let last = backups.last().expect("the selection has a backup");
     let collection = map
         .resolve_name(&last.collection_name)
@@ -178,6 +200,7 @@ async fn load_history(snapshots: &SnapshotCoordinator, source: &ArchiveSource) -
         });
     Ok(History {
         collection: collection.cloned(),
+        earlier_windows,
         backups,
     })
 }
@@ -191,9 +214,9 @@ fn select_backups(
     backups.retain(|backup| (source.cluster_id).is_none_or(|id| backup.cluster_id == id));
     let name = &source.collection_name;
     let current_name = (map.resolve_name(name)).map(|collection| &collection.name);
-    // An alias of this cluster ranks below a deleted collection of its name, and above other clusters.
+    // This cluster ranks above the others, and only its names can be aliases.
     let rank_backup = |backup: &ScheduledBackup| match backup.cluster_id == map.cluster_id {
-        true if backup.collection_name == *name => Some(2),
+        true if backup.collection_name == *name => Some(1),
         true if Some(&backup.collection_name) == current_name => Some(1),
         is_own => (!is_own && backup.collection_name == *name).then_some(0),
     };

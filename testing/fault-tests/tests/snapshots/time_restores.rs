@@ -542,3 +542,36 @@ fn deletion_of_the_only_backup_starts_another() {
             .await;
     });
 }
+
+#[test]
+fn alias_with_the_name_of_a_deleted_collection_restores_both_collections() {
+    run_simulation(13, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let host = fixture.cluster.get_host(0);
+        Workload::create_collection(&fixture.cluster, "successor", 1, 3).await;
+        let schedule = host.run_request(async |node| {
+            node.set_backup_schedule("successor", Some(DAILY_POLICY))
+                .await
+        });
+        schedule.await.unwrap();
+        let deleted_state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+        let replacement = host.run_request(async |node| {
+            node.delete_collection(SOURCE, false).await?;
+            let operation = AliasOperation::Create(Alias {
+                alias_name: SOURCE.into(),
+                collection_name: "successor".into(),
+            });
+            node.update_aliases(vec![operation], false).await
+        });
+        replacement.await.unwrap();
+        let current_state = fixture.write_and_save(0..5, Write::Upsert(2)).await;
+
+        restore_to_time(&host, None).await.unwrap();
+        fixture.check_restored_state(&current_state).await;
+        fixture.check_restore(&current_state).await;
+        fixture.check_restore(&deleted_state).await;
+        let windows = fixture.list_windows().await;
+        assert!(windows[0].start_time < deleted_state.time);
+        assert!(windows[1].end_time > current_state.time);
+    });
+}
