@@ -19,11 +19,11 @@ use super::{
 #[derive(clap::Args)]
 pub struct ScheduleArguments {
     collection: String,
-    /// The time between two backups
-    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = parse_duration)]
+    /// The time between two backups [example: 24h]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     interval: humantime::Duration,
-    /// How far back a restore can go
-    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
+    /// How far back a restore can go [example: 7d]. A shorter value than before deletes backups
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     retention: humantime::Duration,
 }
 
