@@ -136,9 +136,12 @@ impl ShardCommand {
         let time = runtime.get_unix_time();
         let stamp = match self {
             Self::Archive(_) => return self.to_bytes(),
-            Self::RaiseMinimumMapVersion(_) | Self::SetSchema(_) => CommandStamp::Config(Tagged(
-                collection.to_config_record(map.version, time).into(),
-            )),
+            // The archive lacks a fence that reaches a parent after its cutover.
+            Self::RaiseMinimumMapVersion(_) | Self::SetSchema(_) | Self::Split(_) => {
+                CommandStamp::Config(Tagged(
+                    collection.to_config_record(map.version, time).into(),
+                ))
+            }
             _ => CommandStamp::Time(time),
         };
         encode_value(&(self, stamp))

@@ -5,10 +5,14 @@ use std::{sync::Arc, time::Duration};
 use liveshard_model::{ArchiveId, BackupPolicy, CollectionId, Error, Result, Tagged};
 use liveshard_routing::resolve_current_collection;
 use liveshard_runtime::Backoff;
-use liveshard_shard_map::{Command, ScheduleCommand};
+use liveshard_shard_map::{Command, ScheduleCommand, ShardMap};
 use tokio::time::timeout;
 
-use super::{cursors::sync_collection, scheduler::RunSchedule, status::iterate_scheduled};
+use super::{
+    cursors::sync_collection,
+    scheduler::RunSchedule,
+    status::{CursorReports, iterate_scheduled},
+};
 use crate::SnapshotCoordinator;
 
 /// An unreachable store delays the deletion of a collection or of its schedule by this time.
@@ -67,18 +71,48 @@ pub async fn remove_schedule(
 
 /// Tries to archive the logs of a collection with a schedule through the present.
 pub async fn flush_archive(snapshots: &SnapshotCoordinator, collection_name: &str) {
-    let map = snapshots.cluster.load_map();
-    let collection = iterate_scheduled(&map).find(|collection| collection.name == collection_name);
-    let Some(collection) = collection.cloned() else {
-        return;
+    let (cluster, time) = (&snapshots.cluster, snapshots.runtime.get_unix_time());
+    let find_collection = |map: &ShardMap| {
+        (iterate_scheduled(map).find(|collection| collection.name == collection_name)).cloned()
     };
-    drop(map);
-    let sync = sync_collection(snapshots, &collection, snapshots.runtime.get_unix_time());
-    if !matches!(timeout(FLUSH_TIMEOUT, sync).await, Ok(Ok(_))) {
+    let flush = async {
+        while let Some(collection) = find_collection(&cluster.load_map()) {
+            let is_replaced =
+                |map: &ShardMap| find_collection(map).is_none_or(|other| other.id != collection.id);
+            tokio::select! {
+                biased;
+                _ = cluster.wait_for_map(is_replaced) => {}
+                result = sync_collection(snapshots, &collection, time) => {
+                    result?;
+                    wait_for_parents(snapshots, collection.id).await;
+                    break;
+                }
+            }
+        }
+        Ok::<_, Error>(())
+    };
+    if !matches!(timeout(FLUSH_TIMEOUT, flush).await, Ok(Ok(()))) {
         tracing::warn!(
             collection_name,
             "the log archive ends before the last writes"
         );
+    }
+}
+
+/// Returns once the parents of the collection's finishing split have uploaded their last segments.
+async fn wait_for_parents(snapshots: &SnapshotCoordinator, child_id: CollectionId) {
+    let mut backoff = Backoff::for_background();
+    loop {
+        let map = snapshots.cluster.load_map();
+        let Some(split) = (map.find_split(child_id)).filter(|split| split.child_id == child_id)
+        else {
+            return;
+        };
+        let reports = CursorReports::collect(snapshots, &map).await;
+        if reports.has_ended_chains(&map.collections[&split.parent_id]) {
+            return;
+        }
+        backoff.wait_for_retry().await;
     }
 }
 

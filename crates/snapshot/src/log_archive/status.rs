@@ -59,6 +59,16 @@ impl CursorReports {
         shards.map(|shard| self.0.get(&shard.key)?.1).collect()
     }
 
+    /// Whether each shard of the split's `parent` has no chain, or has archived its cutover.
+    pub fn has_ended_chains(&self, parent: &Collection) -> bool {
+        let has_ended = |cursor: ArchiveCursor| {
+            (cursor.cutover).is_some_and(|cutover| cursor.log_index >= cutover.log_index)
+        };
+        parent.shards.iter().all(|shard| {
+            (self.0.get(&shard.key)).is_some_and(|(_, cursor)| cursor.is_none_or(has_ended))
+        })
+    }
+
     /// Whether the chains of all shards are known, and are not those of the last backup.
     pub fn has_new_chain(&self, collection: &Collection) -> bool {
         let schedule = collection.backup_schedule.as_ref();

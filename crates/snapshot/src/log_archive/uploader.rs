@@ -141,7 +141,11 @@ impl Uploader {
         let content = key.encode_commands(&commands);
         drop(commands);
 
-        server.runtime.pass_failpoint("archive.write_segment").await;
+        let failpoint = match cutover {
+            Some(_) => "archive.write_last_segment",
+            None => "archive.write_segment",
+        };
+        server.runtime.pass_failpoint(failpoint).await;
         let max_duration = MIN_UPLOAD_TIMEOUT + UPLOAD_TIME_PER_MIB * (content.len() >> 20) as u32;
         let write = (server.repository.require_store()?).write_segment(key, content);
         let result = timeout(max_duration, write).await.unwrap_or_else(|_| {

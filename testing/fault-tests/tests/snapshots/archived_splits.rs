@@ -136,3 +136,76 @@ fn outage_of_the_store_during_a_cutover_is_a_reported_gap() {
         fixture.check_restore(&fixture.save_state().await).await;
     });
 }
+
+#[test]
+fn removal_of_a_schedule_waits_for_the_last_segments_of_the_parents() {
+    for seed in 1..=4 {
+        run_simulation(seed, async |simulation| {
+            let fixture = start_scheduled(&simulation, 3).await;
+            let holds = fixture.hold_failpoints("split.switch");
+            fixture.begin_split(4).await;
+            wait_for_hit(&holds).await;
+            let state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+            drop(holds);
+            let host = fixture.cluster.get_host(0);
+            let is_switched = || {
+                host.load_map()
+                    .unwrap()
+                    .resolve_name(SOURCE)
+                    .unwrap()
+                    .shards
+                    .len()
+                    == 4
+            };
+            wait_until(RECOVERY_TIMEOUT, is_switched).await;
+            // A parent's upload takes longer than the request would without its wait.
+            let holds = fixture.hold_failpoints("archive.write_last_segment");
+            let release = async {
+                sleep(Duration::from_secs(2)).await;
+                drop(holds);
+            };
+            let deletion =
+                host.run_request(async |node| node.delete_collection(SOURCE, false).await);
+            let removal = async {
+                match seed % 2 {
+                    0 => deletion.await.map(drop),
+                    _ => set_schedule(&host, None).await,
+                }
+            };
+            tokio::join!(removal, release).0.unwrap();
+            fixture.check_restored_points(&state).await;
+        });
+    }
+}
+
+#[test]
+fn restore_has_an_index_whose_fence_follows_the_cutover() {
+    run_simulation(4, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let stores = fixture.connect_all_hosts().await;
+        (stores.iter()).for_each(|store| store.set_fault(Fault::RefusedWrite, "plans"));
+        let switch_holds = fixture.hold_failpoints("split.switch");
+        fixture.begin_split(4).await;
+        wait_for_hit(&switch_holds).await;
+        let proposal_holds = fixture.hold_failpoints("node.propose");
+        let _fence_holds = fixture.hold_failpoints("write.complete_fences");
+        let index = FieldSchema {
+            field_type: FieldType::Integer,
+            tuning: Payload::default(),
+        };
+        let (host, key) = (fixture.cluster.get_host(0), "upsert_id".parse().unwrap());
+        let change =
+            host.run_request(async |node| node.set_payload_index(SOURCE, key, Some(index)).await);
+        let switch = async {
+            wait_for_hit(&proposal_holds).await;
+            drop(switch_holds);
+            sleep(Duration::from_secs(1)).await;
+            drop(proposal_holds);
+        };
+        tokio::join!(change, switch).0.unwrap();
+        let state = fixture.save_state().await;
+        restore_to_time(&host, Some(state.time)).await.unwrap();
+        let config = &fixture.cluster.get_collection(TARGET).config;
+        assert_eq!((config.shard_count, config.payload_schema.len()), (4, 1));
+    });
+}
