@@ -17,12 +17,14 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The backup store](decisions/backup-store.md)
 - [The baseline](decisions/baseline.md)
 - [How the benchmark measures and checks](decisions/benchmark-method.md)
+- [The plan of a run with a billion points](decisions/billion-points.md)
 - [Bounding what one log entry does](decisions/bounded-writes.md)
 - [One class of bulk CPU work](decisions/bulk-cpu-class.md)
 - [Bulk I/O pacing](decisions/bulk-io-pacing.md)
 - [The duration of CI](decisions/ci-duration.md)
 - [A budget of codes for hard queries](decisions/code-budget.md)
 - [Training, distributing and replacing codebooks](decisions/codebook-lifecycle.md)
+- [Compact probe plans, and the cost of a part](decisions/compact-plans.md)
 - [A review of consensus, reads and old disks](decisions/consensus-review.md)
 - [Repairing corrupt files](decisions/corruption-repair.md)
 - [Model-checking the cutover](decisions/cutover-model.md)
@@ -66,9 +68,11 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Telling an old disk from a restart](decisions/old-disks.md)
 - [One harness for the scripts of known issues](decisions/one-harness-for-known-issues.md)
 - [Pages of an unchanged collection repeated points](decisions/one-ranking-for-all-pages.md)
+- [Online split](decisions/online-split.md)
 - [A drop, a cancellation and a drain's plan reported what did not happen](decisions/outcomes-of-operations.md)
 - [A description had outdated parameters](decisions/outdated-descriptions.md)
 - [Refusing requests under overload](decisions/overload.md)
+- [The cost of a part of a large shard](decisions/page-walks.md)
 - [Partitioned postings](decisions/partitioned-postings.md)
 - [Point-in-time restore](decisions/point-in-time-restore.md)
 - [Every local user could read the data](decisions/private-files.md)
@@ -96,6 +100,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Isolating expensive requests](decisions/request-isolation.md)
 - [Waits after a restart that stay](decisions/restart-waits.md)
 - [The baseline of the `backup` benchmark](decisions/restore-benchmark-baseline.md)
+- [Retraining a large collection](decisions/retraining-large-collections.md)
 - [Retries](decisions/retries.md)
 - [One row of the retailer's cluster](decisions/row-of-machines.md)
 - [Lowering the cost of a search](decisions/search-cost.md)
@@ -106,6 +111,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Sending the vector of a wide search in 16 bits](decisions/short-query-vectors.md)
 - [The random whole-cluster fault test](decisions/simulation.md)
 - [Deterministic simulation](decisions/simulator.md)
+- [Wide searches on machines of unequal speed](decisions/slow-machines.md)
 - [A shard logs the hashes of its snapshots](decisions/snapshot-hashes.md)
 - [Snapshots and restores](decisions/snapshots-and-restores.md)
 - [Sparse vectors](decisions/sparse-vectors.md)
@@ -120,7 +126,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Where the time goes on 120 machines](decisions/time-use.md)
 - [The CPU time and the network queue of a transfer](decisions/transfer-cpu-and-network.md)
 - [The priority of rebuilds, and the slots of a rebalance](decisions/transfer-priority.md)
-- [Geo counts and facets](decisions/untuned-reads.md)
+- [Geo counts, facets, phrases and exact search](decisions/untuned-reads.md)
 - [Correcting how filters read values](decisions/value-rules.md)
 - [Recall where the codebook or the codes are imprecise](decisions/vector-error-bounds.md)
 - [Adding and removing vector names](decisions/vector-names.md)
@@ -439,6 +445,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A rack with under half of the nodes had the node majority](bugs/transfers/returned-nodes-made-a-rack-critical.md)
 - [A running `replicate_shard` overrode a later `replication_factor`](bugs/transfers/running-copy-overrode-replication-factor.md)
 - [Throttled transfers copied nothing](bugs/transfers/throttled-transfers-livelock.md)
+- [A rebuild never ended beside more writes than its leader could delay](bugs/transfers/writes-that-cannot-be-delayed.md)
 
 ## bugs/upgrades
 

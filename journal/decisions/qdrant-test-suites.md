@@ -11,6 +11,7 @@ file as a snapshot's location, were skipped. The OpenAPI suite asks for `schemat
 | Multi-vectors, `float16` and `uint8` | 803 | Not run |
 | Text indexes, strict mode, distance matrices, examples and `mmr` on sparse vectors | 865 | 397 |
 | Vector names, and strict mode in a REST description | 880 | 398 |
+| Repeated at `f23c02bd`, with new random data, and without the two files of snapshot tests | 873 | 393 |
 
 The last two features of the third row were built because they caused 30 of the congruence failures. A matrix is a sample followed by exact
 queries, so it has no code of its own below the protocol servers. One of 100 points costs 21 to 33 ms of CPU time, which was not tuned.
@@ -42,4 +43,5 @@ Each is taken from the message of a test's first failure.
 | 2 | Skipped |
 | 5 | One each: the title, float32 rounding, a tie in `mmr`, the rounded length of a long text, and `{}` for the sparse vectors after the last is removed |
 
-With other random data, `formula_query` and `dense_query_root_filtered_prefetch` fail too. Their causes were not confirmed.
+With other random data, `formula_query` and `dense_query_root_filtered_prefetch` fail too. Their causes were not confirmed. In the repetition, four cases of `context_with_filters` failed because one score differed
+by 0.000011 at a tolerance of 0.00001; they passed with other data.

@@ -16,6 +16,9 @@ use liveshard_model::{
 };
 use serde::Serialize;
 
+/// More lines would scroll the health out of a terminal.
+const MAX_STATUS_PROBLEM_COUNT: usize = 5;
+
 #[derive(Serialize)]
 pub struct ClusterStatus {
     /// That of the worst shard, and at best `Degraded` without a metadata leader or with a conflict.
@@ -144,7 +147,17 @@ impl fmt::Display for ClusterStatus {
         for warning in &self.warnings {
             write_warning(formatter, warning)?;
         }
-        formatter.write_str(&format_problems(&self.placement_problems))
+        let problems = &self.placement_problems;
+        let (listed, omitted) = problems.split_at(problems.len().min(MAX_STATUS_PROBLEM_COUNT));
+        formatter.write_str(&format_problems(listed))?;
+        if !omitted.is_empty() {
+            write!(
+                formatter,
+                "\n`liveshard shards` lists {} more such shards.",
+                omitted.len()
+            )?;
+        }
+        Ok(())
     }
 }
 
