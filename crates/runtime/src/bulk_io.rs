@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::{
-    AlignedBuffer, BLOCK_BYTES, BulkClass, Disk, Executor, File, IoPriority, OpenMode, OpenOptions,
-    Platform, RateLimiter, Task,
+    AlignedBuffer, BLOCK_BYTES, BulkClass, CachedBlocks, Disk, Executor, File, IoPriority,
+    OpenMode, OpenOptions, Platform, RateLimiter, Task,
 };
 
 /// A writer fills one buffer of this size while the previous one is written.
@@ -136,6 +136,12 @@ impl BulkIo {
         Ok(())
     }
 
+    /// Returns the blocks of `path` that are in the page cache.
+    pub async fn find_cached_blocks(&self, path: &Path) -> io::Result<CachedBlocks> {
+        let file = self.disk.open_file(path).await?;
+        file.find_cached_blocks(0..file.get_len().await?).await
+    }
+
     /// Removes `path` from the page cache.
     pub async fn evict_file(&self, path: &Path) -> io::Result<()> {
         let file = self.disk.open_file(path).await?;
@@ -223,6 +229,7 @@ pub struct BulkWriter {
     buffer_offset: u64,
     pending_write: Option<Task<io::Result<()>>>,
     last_sync_time: Instant,
+    retained_blocks: Option<Arc<CachedBlocks>>,
 }
 
 impl BulkWriter {
@@ -233,7 +240,13 @@ impl BulkWriter {
             buffer_offset,
             pending_write: None,
             last_sync_time: Instant::now(),
+            retained_blocks: None,
         }
+    }
+
+    /// Restricts [`CachePolicy::Retain`] to `blocks`.
+    pub fn set_retained_blocks(&mut self, blocks: CachedBlocks) {
+        self.retained_blocks = Some(Arc::new(blocks));
     }
 
     /// Appends `data` of any length. After an error or a cancellation, drop the writer.
@@ -274,9 +287,15 @@ impl BulkWriter {
         if is_sync_due {
             self.last_sync_time = Instant::now();
         }
-        let file = self.target.file.clone();
+        let (file, retained_blocks) = (self.target.file.clone(), self.retained_blocks.clone());
         let write = async move {
-            file.write_at(offset, blocks).await?;
+            match retained_blocks {
+                Some(retained) => {
+                    file.write_retaining_blocks(offset, blocks, retained)
+                        .await?
+                }
+                None => file.write_at(offset, blocks).await?,
+            }
             if is_sync_due {
                 file.sync_data().await
             } else {

@@ -5,6 +5,8 @@ use std::{io, ops::Range, path::Path, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::CachedBlocks;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum OpenMode {
     #[default]
@@ -161,9 +163,15 @@ pub trait File: Send + Sync {
         ReadAttempt::NotStarted
     }
 
+    /// Returns the blocks of `range` that are known to be in the page cache. Starts no read.
+    async fn find_cached_blocks(&self, _range: Range<u64>) -> io::Result<CachedBlocks> {
+        Ok(CachedBlocks::default())
+    }
+
     /// Returns whether all of `range` is known to be in the page cache. Starts no read.
-    async fn is_cached(&self, _range: Range<u64>) -> io::Result<bool> {
-        Ok(false)
+    async fn is_cached(&self, range: Range<u64>) -> io::Result<bool> {
+        let blocks = self.find_cached_blocks(range.clone()).await?;
+        Ok(blocks.contains_range(range))
     }
 
     /// Makes the next read of `range` use the device, because the cached pages may be corrupt.
@@ -171,6 +179,16 @@ pub trait File: Send + Sync {
 
     /// Writes all of `data`, extending the file if necessary.
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()>;
+
+    /// Like [`Self::write_at`], but a bulk write leaves only `retained_blocks` in the page cache.
+    async fn write_retaining_blocks(
+        &self,
+        offset: u64,
+        data: Bytes,
+        _retained_blocks: Arc<CachedBlocks>,
+    ) -> io::Result<()> {
+        self.write_at(offset, data).await
+    }
 
     /// Makes the length and all completed writes durable. After an error their state is unknown,
     /// and a retry proves nothing.

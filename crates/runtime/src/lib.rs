@@ -8,6 +8,7 @@ mod aligned_buffer;
 mod backoff;
 mod batch_reads;
 mod bulk_io;
+mod cached_blocks;
 mod disk;
 mod failpoints;
 mod file_format;
@@ -30,6 +31,7 @@ pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use backoff::{Backoff, DiskError, retry_on_full_disk};
 pub use batch_reads::read_file_ranges;
 pub use bulk_io::{BulkIo, BulkReader, BulkWriter, CachePolicy};
+pub use cached_blocks::CachedBlocks;
 pub use disk::{
     BulkClass, DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions,
     ReadAttempt,

@@ -16,7 +16,7 @@ use liveshard_model::compute_reserve_bytes;
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
 
-use crate::{DirectoryEntry, Disk, DiskSpace, File, OpenMode, OpenOptions};
+use crate::{CachedBlocks, DirectoryEntry, Disk, DiskSpace, File, OpenMode, OpenOptions};
 
 /// Enough for the small files that a starting node writes.
 const STARTUP_PROBE_BYTES: u64 = 64 << 10;
@@ -216,8 +216,8 @@ impl File for WritableFile {
         self.file.read_at(offset, length).await
     }
 
-    async fn is_cached(&self, range: Range<u64>) -> io::Result<bool> {
-        self.file.is_cached(range).await
+    async fn find_cached_blocks(&self, range: Range<u64>) -> io::Result<CachedBlocks> {
+        self.file.find_cached_blocks(range).await
     }
 
     async fn evict_cached_pages(&self, range: Range<u64>) -> io::Result<()> {
@@ -226,6 +226,17 @@ impl File for WritableFile {
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
         let (byte_count, write) = (data.len() as u64, self.file.write_at(offset, data));
+        self.disk.check_result(byte_count, write.await).await
+    }
+
+    async fn write_retaining_blocks(
+        &self,
+        offset: u64,
+        data: Bytes,
+        retained_blocks: Arc<CachedBlocks>,
+    ) -> io::Result<()> {
+        let byte_count = data.len() as u64;
+        let write = (self.file).write_retaining_blocks(offset, data, retained_blocks);
         self.disk.check_result(byte_count, write.await).await
     }
 

@@ -3,8 +3,8 @@
 use std::{io::ErrorKind, os::unix::process::ExitStatusExt, path::Path, process::Command};
 
 use liveshard_runtime::{
-    AlignedBuffer, BulkClass, CachePolicy, Executor, OpenMode, OpenOptions, Pool, RequestScope,
-    Runtime, read_file_ranges,
+    AlignedBuffer, BLOCK_BYTES, BulkClass, CachePolicy, CachedBlocks, Executor, OpenMode,
+    OpenOptions, Pool, RequestScope, Runtime, read_file_ranges,
     request_scope::{check_cancellation, is_request_expensive},
 };
 use rustix::process::{Resource, Rlimit, Signal, getpriority_process, setrlimit};
@@ -85,6 +85,48 @@ async fn second_user_of_a_data_directory_is_refused() {
         Runtime::from_host(directory.path()).unwrap_err().kind(),
         ErrorKind::ResourceBusy
     );
+}
+
+#[tokio::test]
+async fn bulk_write_leaves_only_its_retained_blocks_in_the_page_cache() {
+    const RUN_BYTES: u64 = 3 * BLOCK_BYTES as u64;
+    const RUN_COUNT: u64 = 300;
+    let (runtime, _directory) = create_runtime();
+    let (path, bulk_io) = (Path::new("file"), runtime.get_bulk_io());
+    let content = generate_content((RUN_COUNT * RUN_BYTES) as usize + 100);
+    write_bulk_file(&runtime, path, &content, CachePolicy::Bypass).await;
+    // On tmpfs, no page can be evicted.
+    let can_evict = bulk_io
+        .find_cached_blocks(path)
+        .await
+        .unwrap()
+        .list_runs(0..RUN_BYTES)
+        == [(0..RUN_BYTES, false)];
+
+    let list_runs = |first_index| {
+        ((first_index..RUN_COUNT).step_by(2))
+            .map(|index| index * RUN_BYTES..(index + 1) * RUN_BYTES)
+    };
+    let mut retained_blocks = CachedBlocks::default();
+    list_runs(0).for_each(|run| retained_blocks.insert_range(run));
+    let writer = bulk_io.create_writer(path, BulkClass::Transfer, CachePolicy::Retain);
+    let mut writer = writer.await.unwrap();
+    writer.set_retained_blocks(retained_blocks);
+    writer.write_all(&content).await.unwrap();
+    writer.finish_file().await.unwrap();
+
+    // The kernel may keep a busy page, or reclaim one.
+    let blocks = bulk_io.find_cached_blocks(path).await.unwrap();
+    let [retained_count, other_count] = [0, 1].map(|first_index| {
+        list_runs(first_index)
+            .filter(|run| blocks.contains_range(run.clone()))
+            .count()
+    });
+    assert!(
+        retained_count > 100 && (other_count < 50 || !can_evict),
+        "{retained_count}, {other_count}"
+    );
+    assert!(bulk_io.read_file(path, CLASS).await.unwrap() == content);
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use liveshard_model::Result;
-use liveshard_runtime::{Executor, Runtime};
+use liveshard_runtime::{CachedBlocks, Executor, Runtime};
 use liveshard_storage::FileDescriptor;
 
 /// The number of chunks of one file that are requested or buffered.
@@ -21,6 +21,11 @@ pub trait ChunkSource: Send + Sync {
 
     /// Returns where this node's data directory has `file`, so that a hard link can replace a copy.
     fn find_local_path(&self, _file: &FileDescriptor) -> Option<PathBuf> {
+        None
+    }
+
+    /// Returns the blocks of `file` that should stay in the page cache, or `None` for all.
+    async fn find_retained_blocks(&self, _file: &FileDescriptor) -> Option<CachedBlocks> {
         None
     }
 

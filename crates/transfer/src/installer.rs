@@ -192,7 +192,7 @@ impl Installer {
         let initial_byte_count = self.staging.get_copied_byte_count();
         let activity = self.staging.get_activity().clone();
         let initial_received_bytes = activity.get_received_byte_count();
-        let peers = checkpoint.create_source(&node_ids);
+        let peers = checkpoint.create_source(&self.context, &manifest, &node_ids);
         let peers = Arc::new(peers.with_activity(activity.clone()));
         let download = async {
             let source = prepend_seed(

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use liveshard_model::{
     CollectionId, ContentHash, Error, GlobalShardId, Result, ShardId, VectorName,
 };
+use liveshard_runtime::CachedBlocks;
 use liveshard_shard_map::SnapshotContents;
 use liveshard_storage::{FileDescriptor, Manifest};
 use parking_lot::Mutex;
@@ -114,6 +115,10 @@ impl ChunkSource for SeededSource {
                 .retain(|hash| is_seed_available && *hash != file.hash);
         }
         self.peers.read_chunk(file, chunk_index).await
+    }
+
+    async fn find_retained_blocks(&self, file: &FileDescriptor) -> Option<CachedBlocks> {
+        self.peers.find_retained_blocks(file).await
     }
 
     fn is_trusted(&self, file: &FileDescriptor) -> bool {

@@ -15,7 +15,6 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use memmap2::MmapOptions;
 use rustix::{
     fs::{Advice, OFlags},
     io::{ReadWriteFlags, pwritev2},
@@ -26,11 +25,12 @@ use super::{
     bulk_scheduler::BulkScheduler,
     descriptors::{Descriptor, DescriptorCache},
     pacer::{BulkOperation, DiskLimits, ForegroundOperation},
+    page_cache::{BulkWrite, find_cached_blocks},
     thread_pool::{ThreadPool, ThreadPriority},
 };
 use crate::{
-    AlignedBuffer, BLOCK_BYTES, BulkClass, File, IoPriority, OpenMode, OpenOptions, ReadAttempt,
-    disk::ignore_not_found, request_scope::is_request_expensive,
+    AlignedBuffer, BLOCK_BYTES, BulkClass, CachedBlocks, File, IoPriority, OpenMode, OpenOptions,
+    ReadAttempt, disk::ignore_not_found, request_scope::is_request_expensive,
 };
 
 /// A larger read runs on an I/O thread even if it is cached, because copying it takes too long for
@@ -226,14 +226,53 @@ impl HostFile {
         Ok(read.buffer.into_blocks().slice(read.requested_range))
     }
 
-    async fn copy_to_page_cache(&self, offset: u64, data: Bytes) -> io::Result<()> {
-        let file = self.get_file().await?;
-        let copy_data = move || {
-            let offsets = (offset..).step_by(EARLY_COPY_STEP_BYTES);
-            (data.chunks(EARLY_COPY_STEP_BYTES).zip(offsets))
-                .try_for_each(|(data, offset)| run_bulk_step(|| file.write_all_at(data, offset)))
+    async fn write_data(
+        &self,
+        offset: u64,
+        data: Bytes,
+        retained_blocks: Option<Arc<CachedBlocks>>,
+    ) -> io::Result<()> {
+        let IoPriority::Bulk(class) = self.options.priority else {
+            return self
+                .run_operation(move |file| file.write_all_at(&data, offset))
+                .await;
         };
-        self.context.transfer_copy_pool.run_job(copy_data).await
+        let (is_direct, total_bytes) = (self.options.is_direct, data.len());
+        let write = BulkWrite {
+            file: self.get_file().await?,
+            offset,
+            data,
+            retained_blocks,
+        };
+        let is_copied_early = !is_direct
+            && class == BulkClass::Transfer
+            && self.context.bulk_scheduler.get_write_bytes_per_second()
+                > EARLY_COPY_BYTES_PER_SECOND;
+        if is_copied_early {
+            let write = write.clone();
+            let copy_data = move || {
+                ((0..total_bytes).step_by(EARLY_COPY_STEP_BYTES)).try_for_each(|start| {
+                    let end = total_bytes.min(start + EARLY_COPY_STEP_BYTES);
+                    run_bulk_step(|| write.copy_range(start..end))
+                })
+            };
+            self.context.transfer_copy_pool.run_job(copy_data).await?;
+        }
+        let write_range = move |write: &mut BulkWrite, range: Range<usize>| {
+            if !is_copied_early {
+                write.copy_range(range.clone())?;
+            }
+            if is_direct {
+                Ok(())
+            } else {
+                write.write_back_range(range)
+            }
+        };
+        self.context
+            .bulk_scheduler
+            .run_job(class, BulkOperation::Write, total_bytes, write, write_range)
+            .await
+            .map(drop)
     }
 
     async fn run_operation<T: Send + 'static>(
@@ -271,8 +310,8 @@ impl File for HostFile {
         }
     }
 
-    async fn is_cached(&self, range: Range<u64>) -> io::Result<bool> {
-        self.run_operation(|file| is_range_cached(file, range))
+    async fn find_cached_blocks(&self, range: Range<u64>) -> io::Result<CachedBlocks> {
+        self.run_operation(|file| find_cached_blocks(file, range))
             .await
     }
 
@@ -286,36 +325,16 @@ impl File for HostFile {
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
-        let IoPriority::Bulk(class) = self.options.priority else {
-            return self
-                .run_operation(move |file| file.write_all_at(&data, offset))
-                .await;
-        };
-        let (is_direct, total_bytes) = (self.options.is_direct, data.len());
-        let is_copied_early = !is_direct
-            && class == BulkClass::Transfer
-            && self.context.bulk_scheduler.get_write_bytes_per_second()
-                > EARLY_COPY_BYTES_PER_SECOND;
-        if is_copied_early {
-            self.copy_to_page_cache(offset, data.clone()).await?;
-        }
-        let write_range = move |file: &mut Arc<fs::File>, range: Range<usize>| {
-            let (offset, data) = (offset + range.start as u64, &data[range]);
-            if !is_copied_early {
-                file.write_all_at(data, offset)?;
-            }
-            if is_direct {
-                Ok(())
-            } else {
-                write_back_range(file, offset, data.len())
-            }
-        };
-        let file = self.get_file().await?;
-        self.context
-            .bulk_scheduler
-            .run_job(class, BulkOperation::Write, total_bytes, file, write_range)
-            .await
-            .map(drop)
+        self.write_data(offset, data, None).await
+    }
+
+    async fn write_retaining_blocks(
+        &self,
+        offset: u64,
+        data: Bytes,
+        retained_blocks: Arc<CachedBlocks>,
+    ) -> io::Result<()> {
+        self.write_data(offset, data, Some(retained_blocks)).await
     }
 
     async fn sync_data(&self) -> io::Result<()> {
@@ -521,40 +540,5 @@ fn read_with_flags(
         ReadAttempt::Started
     } else {
         ReadAttempt::NotStarted
-    }
-}
-
-/// A read with `RWF_NOWAIT` cannot test this, because a miss starts an unpaced read of the range.
-fn is_range_cached(file: &fs::File, range: Range<u64>) -> io::Result<bool> {
-    let page_bytes = rustix::param::page_size();
-    let offset = range.start - range.start % page_bytes as u64;
-    let length = (range.end - offset) as usize;
-    let mapping = MmapOptions::new()
-        .offset(offset)
-        .len(length)
-        .map_raw_read_only(file)?;
-    let mut page_flags = vec![0; length.div_ceil(page_bytes)];
-    // SAFETY: the mapping has `length` bytes and is not accessed; `page_flags` has a byte per page.
-    let result =
-        unsafe { libc::mincore(mapping.as_mut_ptr().cast(), length, page_flags.as_mut_ptr()) };
-    if result == 0 {
-        Ok(page_flags.iter().all(|flags| flags & 1 == 1))
-    } else {
-        Err(io::Error::last_os_error())
-    }
-}
-
-/// Writes the dirty pages of a range to the device and waits for them, without a journal commit.
-fn write_back_range(file: &fs::File, offset: u64, length: usize) -> io::Result<()> {
-    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-        | libc::SYNC_FILE_RANGE_WRITE
-        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
-    let result =
-        unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) };
-    if result == 0 {
-        Ok(())
-    } else {
-        Err(io::Error::last_os_error())
     }
 }

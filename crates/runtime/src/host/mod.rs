@@ -10,6 +10,7 @@ mod foreground;
 mod memory;
 mod network;
 mod pacer;
+mod page_cache;
 mod platform;
 mod shared_memory;
 mod short_queue_writer;

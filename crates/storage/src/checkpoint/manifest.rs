@@ -237,6 +237,11 @@ impl Manifest {
         self.files.iter().chain(&self.codebooks)
     }
 
+    /// Returns the hashes of the files that hold vectors and payloads.
+    pub fn iter_record_hashes(&self) -> impl Iterator<Item = ContentHash> {
+        (self.logs.iter()).flat_map(|log| log.files.iter().map(|&(hash, _)| hash))
+    }
+
     /// The total size of [`Self::get_files`].
     pub fn get_size_bytes(&self) -> u64 {
         self.files.iter().map(|file| file.size_bytes).sum()

@@ -1,6 +1,6 @@
 //! The receiving side of a checkpoint lease.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{Error, NodeId, Result};
@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::{
     LEASE_RENEWAL_INTERVAL, LeaseCheckpoint, LeaseId, PeerSource, ReleaseLease, RenewLease, Target,
-    call_peer,
+    cache_hints::CacheHints, call_peer,
 };
 use crate::context::Context;
 
@@ -54,8 +54,21 @@ impl PeerCheckpoint {
     }
 
     /// `node_ids` are the shard's replicas, including the one that granted the lease.
-    pub fn create_source(&self, node_ids: &[NodeId]) -> PeerSource {
-        PeerSource::new(self.transport.clone(), node_ids).with_lease(self.lease_id)
+    pub fn create_source(
+        &self,
+        context: &Arc<Context>,
+        manifest: &Manifest,
+        node_ids: &[NodeId],
+    ) -> PeerSource {
+        let cache_hints = CacheHints {
+            context: context.clone(),
+            source_id: self.source_id,
+            lease_id: self.lease_id,
+            record_hashes: manifest.iter_record_hashes().collect(),
+        };
+        PeerSource::new(self.transport.clone(), node_ids)
+            .with_lease(self.lease_id)
+            .with_cache_hints(cache_hints)
     }
 
     /// Renews the lease until the leader, one of `node_ids`, has purged the entries that follow

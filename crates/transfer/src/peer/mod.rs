@@ -3,6 +3,7 @@
 //! The receiver pulls. No request modifies a replica, so a delayed or repeated message of a
 //! cancelled transfer is harmless (F09), and a slow receiver applies backpressure by not asking.
 
+mod cache_hints;
 mod checkpoint;
 mod server;
 mod source;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub(crate) use checkpoint::PeerCheckpoint;
 use liveshard_model::{ContentHash, Error, GlobalShardId, NodeId, ReplicaId, Result};
+use liveshard_runtime::CachedBlocks;
 use liveshard_storage::{FileDescriptor, RecordDescriptor};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
@@ -82,6 +84,17 @@ impl Rpc for ReadChunk {
     const NAME: &'static str = "transfer.read_chunk";
     const CLASS: TrafficClass = TrafficClass::Transfer;
     type Response = Result<Bytes>;
+}
+
+/// Returns the blocks of a file of the leased checkpoint that are in the node's page cache. Requires
+/// cluster version 4.
+#[derive(Serialize, Deserialize)]
+struct FindCachedBlocks(LeaseId, ContentHash);
+
+impl Rpc for FindCachedBlocks {
+    const NAME: &'static str = "transfer.find_cached_blocks";
+    const CLASS: TrafficClass = TrafficClass::Transfer;
+    type Response = Result<CachedBlocks>;
 }
 
 /// Returns a vector or a payload, if the node has an intact copy.

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    DescribeCodebook, HasTransferBacklog, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT, LeaseCheckpoint,
-    LeaseId, ReadChunk, ReadRecord, ReleaseLease, RenewLease, Target,
+    DescribeCodebook, FindCachedBlocks, HasTransferBacklog, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT,
+    LeaseCheckpoint, LeaseId, ReadChunk, ReadRecord, ReleaseLease, RenewLease, Target,
 };
 use crate::context::Context;
 
@@ -49,6 +49,12 @@ pub(crate) fn start_server(context: &Arc<Context>) {
     });
     let handler = server.clone();
     transport.register_handler(move |_, request| handler.clone().read_chunk(request));
+    let handler = server.clone();
+    transport.register_handler(move |_, FindCachedBlocks(lease_id, hash)| {
+        let file = handler.find_file(Some(lease_id), hash);
+        let bulk_io = handler.context.runtime.get_bulk_io().clone();
+        async move { Ok(bulk_io.find_cached_blocks(&file?.get_path()).await?) }
+    });
     let handler = server.clone();
     transport.register_handler(move |_, DescribeCodebook(hash)| {
         ready(

@@ -13,13 +13,13 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_model::{ContentHash, Error, NodeId, Result};
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, CachedBlocks};
 use liveshard_storage::FileDescriptor;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::{LeaseId, ReadChunk, Target, is_source_throttled};
+use super::{LeaseId, ReadChunk, Target, cache_hints::CacheHints, is_source_throttled};
 use crate::chunk_source::ChunkSource;
 use crate::context::Context;
 use crate::install_activity::InstallActivity;
@@ -36,6 +36,7 @@ pub(crate) struct PeerSource {
     transport: Transport,
     activity: Arc<InstallActivity>,
     lease_id: Option<LeaseId>,
+    cache_hints: Option<CacheHints>,
     peers: Vec<Peer>,
 }
 
@@ -63,6 +64,7 @@ impl PeerSource {
             transport,
             activity: Arc::default(),
             lease_id: None,
+            cache_hints: None,
             peers: peers.collect(),
         }
     }
@@ -76,6 +78,13 @@ impl PeerSource {
     pub(super) fn with_lease(self, lease_id: LeaseId) -> Self {
         Self {
             lease_id: Some(lease_id),
+            ..self
+        }
+    }
+
+    pub(super) fn with_cache_hints(self, cache_hints: CacheHints) -> Self {
+        Self {
+            cache_hints: Some(cache_hints),
             ..self
         }
     }
@@ -183,5 +192,10 @@ impl ChunkSource for PeerSource {
             };
         }
         Err(self.describe_failures(file.hash))
+    }
+
+    async fn find_retained_blocks(&self, file: &FileDescriptor) -> Option<CachedBlocks> {
+        let cache_hints = self.cache_hints.as_ref()?;
+        cache_hints.find_retained_blocks(file.hash).await
     }
 }

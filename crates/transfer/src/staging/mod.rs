@@ -358,6 +358,9 @@ impl Staging {
             }
         };
         self.progress.lock().staged_byte_count += offset;
+        if let Some(blocks) = source.find_retained_blocks(file).await {
+            writer.set_retained_blocks(blocks);
+        }
         let mut chunks = stream_chunks(&self.runtime, source, file, first_index);
         while let Some(chunk) = chunks.try_next().await? {
             self.runtime.pass_failpoint("transfer.write_chunk").await;
