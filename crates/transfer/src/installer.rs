@@ -188,6 +188,8 @@ impl Installer {
         }
         tracing::info!(transfer_id, %source_id, log_index, size_bytes, "staging a checkpoint");
 
+        self.staging
+            .set_transfer_count(self.count_incoming_transfers());
         let start_time = Instant::now();
         let initial_byte_count = self.staging.get_copied_byte_count();
         let activity = self.staging.get_activity().clone();
@@ -347,6 +349,17 @@ impl Installer {
             .await;
         }
         self.backoff.wait_for_retry().await;
+    }
+
+    fn count_incoming_transfers(&self) -> usize {
+        let (map, own_id) = (
+            self.context.cluster.load_map(),
+            self.context.cluster.get_node_id(),
+        );
+        (map.iter_transfers())
+            .filter(|transfer| transfer.added.is_some_and(|added| added.node_id == own_id))
+            .filter(|transfer| transfer.is_running() && !map.is_transfer_suspended(transfer))
+            .count()
     }
 
     /// Returns the other nodes with authoritative replicas, the transfer's preferred source first.

@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -36,7 +36,8 @@ use crate::{
 const REPLICAS_DIRECTORY: &str = "replicas";
 const STAGING_DIRECTORY: &str = "staging";
 const PARTIAL_SUFFIX: &str = ".partial";
-/// Overlaps the fsync and the first round trip of one file with the download of others.
+/// Overlaps the fsync and the first round trip of one file with the download of others. The
+/// transfers to a node share this number, because their buffers displace its page cache.
 const PARALLEL_FILE_COUNT: usize = 3;
 
 pub(crate) struct Staging {
@@ -47,6 +48,7 @@ pub(crate) struct Staging {
     copied_byte_count: AtomicU64,
     activity: Arc<InstallActivity>,
     is_manifest_obsolete: AtomicBool,
+    parallel_file_count: AtomicUsize,
     /// The files of the latest complete `stage_files`. The next one links them without a read.
     verified_hashes: Mutex<BTreeSet<ContentHash>>,
     /// The position of each missing file in the order of the latest `stage_files`.
@@ -88,6 +90,7 @@ impl Staging {
             copied_byte_count: AtomicU64::new(0),
             activity: Arc::default(),
             is_manifest_obsolete: AtomicBool::new(false),
+            parallel_file_count: AtomicUsize::new(PARALLEL_FILE_COUNT),
             verified_hashes: Mutex::default(),
             file_positions: Mutex::default(),
         }
@@ -123,6 +126,12 @@ impl Staging {
     /// While it is set, `stage_files` finishes the files that it has started, and then fails.
     pub fn set_manifest_obsolete(&self, is_obsolete: bool) {
         self.is_manifest_obsolete.store(is_obsolete, Relaxed);
+    }
+
+    /// Sets the number of transfers to this node that run beside the next `stage_files`, including its own.
+    pub fn set_transfer_count(&self, transfer_count: usize) {
+        let file_count = PARALLEL_FILE_COUNT.div_ceil(transfer_count.max(1));
+        self.parallel_file_count.store(file_count, Relaxed);
     }
 
     fn record_copy(&self, byte_count: u64) {
@@ -192,7 +201,7 @@ impl Staging {
                 .stage_file(source.clone(), file, reservation.clone());
             self.runtime.spawn_task_on(Executor::Transfer, staging)
         });
-        let results = stream::iter(tasks).buffer_unordered(PARALLEL_FILE_COUNT);
+        let results = stream::iter(tasks).buffer_unordered(self.parallel_file_count.load(Relaxed));
         results.try_collect::<()>().await?;
         if is_obsolete() {
             return Err(Error::Overloaded("the manifest is obsolete".into()));
