@@ -8,16 +8,11 @@ use liveshard_query::{GroupedViews, ShardOrigin, ViewOrigin, Views};
 use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, Shard};
 
-fn is_same_group(left: &Shard, right: &Shard) -> bool {
-    left.replicas.len() == right.replicas.len()
-        && (left.replicas.iter()).all(|replica| right.find_replica(replica.node_id).is_some())
-}
-
 /// Whether `collection` has at least `group_count` groups.
 pub(crate) fn has_group_count(collection: &Collection, group_count: usize) -> bool {
     let mut first_shards: Vec<&Shard> = Vec::new();
     collection.shards.iter().any(|shard| {
-        if !first_shards.iter().any(|first| is_same_group(first, shard)) {
+        if !first_shards.iter().any(|first| first.has_same_nodes(shard)) {
             first_shards.push(shard);
         }
         first_shards.len() >= group_count
@@ -38,7 +33,7 @@ pub(crate) fn load_grouped_views(
         let group = (groups.iter_mut()).rfind(|(first, _)| {
             first
                 .zip(shard)
-                .is_none_or(|(first, shard)| is_same_group(first, shard))
+                .is_none_or(|(first, shard)| first.has_same_nodes(shard))
         });
         match group {
             Some((_, members)) => members.push(replica),

@@ -140,6 +140,12 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Whether both shards belong to one group, which a search scans together.
+    pub fn has_same_nodes(&self, other: &Self) -> bool {
+        self.replicas.len() == other.replicas.len()
+            && (self.replicas.iter()).all(|replica| other.find_replica(replica.node_id).is_some())
+    }
+
     /// Returns the id hashes that `shard_id` owns in a collection of `shard_count` shards.
     pub fn compute_hash_range(shard_id: ShardId, shard_count: u32) -> RangeInclusive<u64> {
         let [start, end] = [shard_id.0, shard_id.0 + 1]

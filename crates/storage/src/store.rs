@@ -3,6 +3,7 @@
 use std::{
     path::Path,
     sync::{Arc, atomic::AtomicU64},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -12,7 +13,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Checkpoint, IndexTargets, MANIFEST_FILE_NAME, Manifest, StorageContext, StoredFile, View,
-    checkpoint::load_replica, maintenance::run_scheduler, replica::Replica,
+    checkpoint::load_replica,
+    maintenance::{is_posting_merge_due, run_scheduler},
+    replica::Replica,
 };
 
 /// One replica in one directory. Dropping it cancels its background work and keeps its files.
@@ -103,6 +106,11 @@ impl ReplicaStore {
             state.get_view_mut().targets = Arc::new(targets);
             state.drop_obsolete_field_indexes();
         });
+    }
+
+    /// Whether a merge of the postings is running or due, even if writes continue.
+    pub fn is_posting_merge_due(&self) -> bool {
+        is_posting_merge_due(&self.replica.state.lock(), Duration::ZERO)
     }
 
     /// Whether enough has changed since the last checkpoint. It also becomes true some time after

@@ -1,7 +1,7 @@
 //! Whether the install of one replica advances, and whether it converges.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -20,6 +20,7 @@ pub(crate) struct InstallActivity {
     event_count: AtomicU64,
     received_byte_count: AtomicU64,
     convergence: Mutex<Convergence>,
+    is_prepared: AtomicBool,
 }
 
 #[derive(Default)]
@@ -41,6 +42,15 @@ impl InstallActivity {
         self.received_byte_count
             .fetch_add(byte_count as u64, Relaxed);
         self.record_event();
+    }
+
+    /// Records that the replica is open, and ready to start as a learner.
+    pub fn record_preparation(&self) {
+        self.is_prepared.store(true, Relaxed);
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        self.is_prepared.load(Relaxed)
     }
 
     pub fn get_event_count(&self) -> u64 {

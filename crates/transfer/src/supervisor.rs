@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::{
     context::Context,
-    cutover::follow_map,
+    cutover::{follow_map, prepare_cutover},
     drop_verification::verify_during_drops,
     garbage::wait_for_deletion_version,
     installer::{Installer, find_running_transfer},
@@ -180,6 +180,8 @@ impl Supervisor {
             if is_cache_cold {
                 store.warm_files(MAX_WARMED_BYTES).await?;
             }
+            let target = self.installer.get_target();
+            prepare_cutover(&self.context, target, &self.staging, &store).await;
             runtime.pass_failpoint("transfer.start_learner").await;
         }
         let replica =

@@ -16,6 +16,7 @@ use std::{sync::Arc, time::Duration};
 use itertools::izip;
 use liveshard_model::{Error, Result};
 use liveshard_runtime::{Backoff, Executor, Task};
+pub(crate) use posting_merge::is_due as is_posting_merge_due;
 pub(crate) use sparse_indexing::build_segment;
 pub(crate) use vector_indexing::encode_rows;
 

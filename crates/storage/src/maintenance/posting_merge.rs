@@ -25,7 +25,7 @@ const MAX_LOCKED_ROW_COUNT: u64 = 256;
 /// `StorageOptions::max_segment_rows` is this many ranges of rows of a base.
 const ROW_RANGES_PER_SEGMENT: usize = 4;
 
-pub(super) fn is_due(state: &State, idle_time: Duration) -> bool {
+pub(crate) fn is_due(state: &State, idle_time: Duration) -> bool {
     (StepKind::ALL.into_iter()).any(|kind| plan_step(state, idle_time, kind).is_some())
 }
 

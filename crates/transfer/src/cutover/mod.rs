@@ -1,6 +1,7 @@
 //! The steps that a running replica takes to make its group's configuration follow the map.
 
 mod maintenance;
+mod preparation;
 
 use std::{convert::Infallible, future::pending, pin::pin, time::Duration};
 
@@ -11,6 +12,7 @@ use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, NodeState, Replica, Shard, TransferEvent, TransferStage};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::preparation::prepare_cutover;
 use crate::{
     context::Context, drop_verification::wait_for_verified_majority, stalls::abort_stalled_cutovers,
 };
