@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{Error, NodeId, Result, SpaceLevel, compute_reserve_bytes};
+use liveshard_model::{ClusterVersion, Error, NodeId, Result, SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{Backoff, MemoryCharge, SpacePurpose};
 
 use liveshard_shard_map::{ShardMap, Transfer};
@@ -188,13 +188,21 @@ impl Installer {
         }
         tracing::info!(transfer_id, %source_id, log_index, size_bytes, "staging a checkpoint");
 
-        self.staging
-            .set_transfer_count(self.count_incoming_transfers());
+        let transfer_count = self.count_incoming_transfers().max(1);
+        let is_cache_short = self.exceeds_page_cache(size_bytes * transfer_count as u64);
+        (self.staging).set_transfer_count(if is_cache_short { transfer_count } else { 1 });
+        let has_hints =
+            is_cache_short && context.runtime.get_cluster_version() >= ClusterVersion::V4;
+        let hinted_hashes = manifest
+            .iter_record_hashes()
+            .filter(|_| has_hints)
+            .collect();
+
         let start_time = Instant::now();
         let initial_byte_count = self.staging.get_copied_byte_count();
         let activity = self.staging.get_activity().clone();
         let initial_received_bytes = activity.get_received_byte_count();
-        let peers = checkpoint.create_source(&self.context, &manifest, &node_ids);
+        let peers = checkpoint.create_source(&node_ids, hinted_hashes);
         let peers = Arc::new(peers.with_activity(activity.clone()));
         let download = async {
             let source = prepend_seed(
@@ -349,6 +357,16 @@ impl Installer {
             .await;
         }
         self.backoff.wait_for_retry().await;
+    }
+
+    /// Whether the running replicas of this node and `added_bytes` do not fit in its available memory.
+    fn exceeds_page_cache(&self, added_bytes: u64) -> bool {
+        let table = self.context.table.load();
+        let checkpoints = table
+            .values()
+            .map(|replica| replica.get_store().get_checkpoint());
+        let byte_counts = checkpoints.map(|checkpoint| checkpoint.get_manifest().get_size_bytes());
+        byte_counts.sum::<u64>() + added_bytes > self.context.runtime.get_available_memory_bytes()
     }
 
     fn count_incoming_transfers(&self) -> usize {

@@ -1,9 +1,9 @@
 //! The receiving side of a checkpoint lease.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{Error, NodeId, Result};
+use liveshard_model::{ContentHash, Error, NodeId, Result};
 use liveshard_storage::Manifest;
 use liveshard_transport::Transport;
 use tokio::time::sleep;
@@ -54,17 +54,17 @@ impl PeerCheckpoint {
     }
 
     /// `node_ids` are the shard's replicas, including the one that granted the lease.
+    /// Of the files with `hinted_hashes`, only the blocks that the granting node has cached stay cached.
     pub fn create_source(
         &self,
-        context: &Arc<Context>,
-        manifest: &Manifest,
         node_ids: &[NodeId],
+        hinted_hashes: BTreeSet<ContentHash>,
     ) -> PeerSource {
         let cache_hints = CacheHints {
-            context: context.clone(),
+            transport: self.transport.clone(),
             source_id: self.source_id,
             lease_id: self.lease_id,
-            record_hashes: manifest.iter_record_hashes().collect(),
+            record_hashes: hinted_hashes,
         };
         PeerSource::new(self.transport.clone(), node_ids)
             .with_lease(self.lease_id)

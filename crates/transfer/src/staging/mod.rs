@@ -36,8 +36,7 @@ use crate::{
 const REPLICAS_DIRECTORY: &str = "replicas";
 const STAGING_DIRECTORY: &str = "staging";
 const PARTIAL_SUFFIX: &str = ".partial";
-/// Overlaps the fsync and the first round trip of one file with the download of others. The
-/// transfers to a node share this number, because their buffers displace its page cache.
+/// Overlaps the fsync and the first round trip of one file with the download of others.
 const PARALLEL_FILE_COUNT: usize = 3;
 
 pub(crate) struct Staging {
@@ -128,9 +127,9 @@ impl Staging {
         self.is_manifest_obsolete.store(is_obsolete, Relaxed);
     }
 
-    /// Sets the number of transfers to this node that run beside the next `stage_files`, including its own.
+    /// Divides the parallel files among `transfer_count` transfers, whose buffers displace the page cache.
     pub fn set_transfer_count(&self, transfer_count: usize) {
-        let file_count = PARALLEL_FILE_COUNT.div_ceil(transfer_count.max(1));
+        let file_count = PARALLEL_FILE_COUNT.div_ceil(transfer_count);
         self.parallel_file_count.store(file_count, Relaxed);
     }
 
