@@ -82,6 +82,7 @@ end from each. It has no disk loss and no transfer; the random simulation has bo
 early retirement, unrestricted writes, a skipped backlog, a child that keeps its leadership, and a batch that starts again. The last one first passed, because
 repeating that batch gave the same points. The test now replaces the updated points in between.
 
+Of the random seeds 100,000 to 101,599, eight failed for the first two defects below. After their fixes, the seeds 101,600 to 103,099 passed.
 Seed 101,482 fails its last step for a limit of the checker: the simulated operator gives up after 40 commands, each of which recovers one shard, and the splits had left more.
 
 ## Defects and wrong guesses
@@ -98,9 +99,11 @@ Seed 101,482 fails its last step for a limit of the checker: the simulated opera
 
 ## Measurements
 
-`liveshard-bench split` with one shard of 330,000 points of 1,536 dimensions (2.0 GB) and one replica, on tmpfs and four CPUs of a machine with a load average
-of 70 to 100: the switch came after 22 s and the end after 34 s. No request failed, recall was 0.995 before and after, and the data directories peaked at 4.4 GiB.
-The slowest write at the switch took 23 ms, against 30 ms elsewhere, so that machine could not show the pause. [The manual](../../docs/splits.md#measurements) has the figures of an idle one.
+[The manual](../../docs/splits.md#measurements) has the figures. They are from a machine with a load average of 60 to 100, on tmpfs, so the target of 10 ms is
+not established: the slowest write at the cutover took 9.2 to 11.2 ms, and slower ones occurred elsewhere in each run. A first run without a raised priority gave 9.9 ms, and a
+search p99 of 1.28 times from windows of under 300 searches, which misses the target of 1.2. The data directories of the 2 GB run peaked at 4.4 GiB.
+
+Still to do: an idle machine with real disks, and a shard of 2 GB with three replicas. The design without `Switch` was not built, so its pause is an estimate.
 
 ## Costs
 
