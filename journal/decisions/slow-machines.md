@@ -37,6 +37,25 @@ The additional call cost as much. The commit "Forward the searches of a busy coo
 
 With one seed, these gained nothing beyond the noise: early hedges of the second round, and hedges from the mean latency for a third of the parts, which doubled their number. An exponent of 14 instead of 6 lowered the p50 from 33 to 29 ms.
 
+## On 72 machines
+
+In [the second run](time-use.md#second-run-5b61e71-on-72-machines), all nodes switched between variants every 6 s. A cell has one value per turn: the median of its last three or four seconds' percentiles, in ms.
+
+| Searches/s | Variant | p50 | p99 | Server CPU ms per search |
+| --- | --- | --- | --- | --- |
+| 2,000 | Before | 61, 88 | 185, 309 | 26 to 27 |
+| | Weights, stolen time and early hedges | 35, 47, 67 | 82, 146, 188 | 25 |
+| | The same with forwarding | 48, 56, 45 | 114, 130, 106 | 25 to 26 |
+| | The same with delegates, for 24 nodes per search | 49, 68, 56 | 123, 190, 133 | 18 to 19 |
+| 10,000 | Before | 177, 137, 158 | 494, 316, 327 | 16 to 17 |
+| | Weights, stolen time and early hedges | **228, 256, 200** | **524, failed, 486** | 16 |
+
+**The changes help under a light load, and lost all three turns at 10,000 searches/s**, with 581 failed searches against 96. The healthy machines reported a utilization of only about 30% there, because the tunnel's CPU time is not the process's.
+So the weights still concentrated the load, and early hedges added three parts per search. Wrong guess: that a machine has capacity to spare up to a reported 40% or 50%. The three changes were not separated, and turns of 6 s include
+the movement of the covers after each switch: without switching, 12,000 searches/s had a p50 of 141 ms and no error.
+
+Forwarding and delegates were within the noise of the latency. With a third of the bytes of the first run, delegates saved 28% of the CPU time, so the bound of 20 nodes may now be too low.
+
 ## What remains
 
 Wrong guess: that choosing the best of three replicas would bring a round near the latency of one part, 5 ms here. It stays at 18 ms. A [read barrier](read-barrier.md) needs two of the three replicas, so a part is as slow as the

@@ -106,3 +106,48 @@ They were slower machines. At 300 searches/s, on the 98 servers whose recordings
 - Both CPU profiles were lost: one was read before `perf` had closed it, and the other machine's results exceeded the size that could be fetched.
 - The faults ran at 1,000 searches/s, which is a fifth of the peak instead of 60%, because no higher rate was free of errors.
 - Wrong guess: that the congestion control's pacing delays frames. Only 2 of 2819 sampled sockets of one server had unsent data.
+
+## Second run: `5b61e71` on 72 machines
+
+130 machines were not available, so this run had **72 servers, 38 shards and 6 million points**: the same data per server, but 24 nodes per search instead of 40. The build had link-time optimization, and a switch for the
+[comparison of routing rules](slow-machines.md#on-72-machines). The servers lacked AVX-512, and their hosts took less. **It is therefore no controlled comparison with the first run.**
+Recall@10 was 0.987 or more, no answer was wrong, and all points were verified at the end.
+
+| Phase | Took | Limit, counted as above | Finished: 50%, 90%, last | Cores of 8: server, other, stolen, idle | Sent per server | What the others waited for |
+| --- | --- | --- | --- | --- | --- | --- |
+| Upload | 67 s | 31 s | 66, 66, 67 s | 0.7, 0.8, 0.7, 5.9 | 25 MB/s | The slowest shard: a batch took 246 ms and a commit 12 ms |
+| Indexing after it | 87 s | 5 s | 74, 75, 87 s | 0.6, 0.3, 0.2, 7.1 | 0.6 MB/s | One node's training for 66 s, and then the probe budget |
+| Searches without errors | **12,000/s** | 185,000/s | p50 141 ms, p99 398 ms | 2.5, 1.1, 0.9, 3.4 | 15 MB/s | The slowest part, and barriers with slow machines |
+| Searches at saturation | **20,500/s** | 185,000/s | p99 of successes 545 ms | 3.7, 1.0, 0.8, 2.4 | 24 MB/s | The same |
+| Rebuild of a node, two replicas | 64 s | 22 s | 60, 64, 64 s | 2.0, 1.2, 0.7, 3.9 for both rebuilds | 14 MB/s | A surviving replica whose host took 3.9 cores |
+| Rebuild of a rack, 19 replicas | 73 s | 22 s | 24, 56, 73 s | | | The fastest copy took 7 s and the slowest 57 s. The machine that finished last lost 3.7 cores |
+
+| Offered searches/s | Succeeded | Search p50, p99 in ms | First round p50; part p50; barrier p50 | CPU ms per search: server, other | kB, packets per search |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 | All | 27, 124 | 18; 5.6; 2.8 | 31, 52 | 103, 246 |
+| 3,000 | All | 38, 298 | 24; 6.8; 3.6 | 22, 25 | 97, 164 |
+| 6,000 | All | 101, 354 | 74; 12; 5.0 | 20, 15 | 98, 134 |
+| 12,000 | All | 141, 398 | 96; 22; 5.6 | 15, 6.7 | 90, 62 |
+| 24,000 | 13,700 per second | p99 of successes 576 | 132; 27; 7.2 | 15, 5.5 | 89, 52 |
+| 48,000, three minutes later | 20,500 per second | p99 of successes 545 | 173; 37; 9.4 | 13, 3.6 | 86, 35 |
+| 7,000, before the faults | All | 47, 149 | 32; 11; 5.3 | 18, 13 | 95, 130 |
+| 7,000, during both rebuilds | **All but 25,235** of 822,576 | 92; p99 of successes 1,519 | 59; 15; 5.1 | 19, 11 | 126, 109 |
+
+The machines' speeds changed from minute to minute, as the rows for 6,000 and 7,000 show. A load of 10,000/s for 38 s, with alternating routing rules, had 1,472 failed searches, so 12,000/s is no sustained rate.
+Overload was refused instead of timing out: the two overloads had 2 retries in all. The p99 of their failures was 77 and 214 ms, and 5 and 32 writes failed.
+
+A scan took 0.27 ms at the median and 0.36 ms on average. At 10,000 searches/s, the busy samples of two servers were 28% in the index, bitsets and filters, 25% in the kernel, 13% in the tunnel, 7% in tokio, futures,
+the read crate and the transport together, and 3% in the allocator. The rest was spread widely. No function had over 7%.
+
+**The loss of one node caused the failures, and that of the rack almost none.** They came 14 to 19 s and 30 to 45 s after the node was destroyed, and included 90 writes. In those seconds the host of a surviving replica took 3.9 of its cores.
+With one replica gone, every barrier of two shards needed that machine, and took 100 to 400 ms. It also kept about half of those shards' scans, with one core idle, and it was a source of the copies. Coordinators then refused searches,
+and the shard briefly had no leader. The rack was destroyed 46 s after the node, while that rebuild still ran. Three of ten collection changes took over 1.5 s, and one **2.5 s, beyond the promised 2 s**.
+
+## What stands in the way
+
+| Obstacle | Measurement | Next to try |
+| --- | --- | --- |
+| CPU time per search | 16.6 ms with the tunnel at saturation, of which 9 ms are scans. 80,000/s on these 72 machines allow 6.5 ms | Scan a frame's parts together, so that they share cache lines. A scan takes 15 times as long as its codes need |
+| The slowest machine of a shard | 2.4 of 8 cores are idle at saturation, and a round takes five times as long as its typical part | Let a node report its read queue. The CPU weights are clamped, so a saturated slow replica keeps too many scans |
+| A slow survivor | 25,235 failed searches after the loss of one node | Give it no scans and no copies while its peer has capacity, so that it can answer barriers |
+| Training on one node | 66 of 87 s of the indexing, with 71 machines idle | Divide the training among the nodes |
