@@ -8,7 +8,7 @@ bulk request of about 1 ms. And when one of a shard's three replicas dies, the o
 searches, which no pacing avoids: controls without a rebuild have p99 ratios of 1.17 to 1.33.
 
 Unless a section names another, figures are from a virtual machine with 32 CPUs that ran only these benchmarks, up
-to four at once. `docs/rebuild-benchmarks.md` has the final figures of all scenarios.
+to four at once. [earlier-rebuild-figures.md](earlier-rebuild-figures.md) has the final figures of all scenarios.
 
 | One run of `kill-2gb` | `86b11f9` | `8150d2b` | With the changes below |
 | --- | --- | --- | --- |

@@ -35,7 +35,7 @@ same number of requests, the mean cover is the node count divided by the replica
 
 ## Choice
 
-Intervals. Rack separation has priority over balance, so a rack with few nodes gets more replicas
+Intervals, which a rebalance [interleaves](interleaved-placement.md) once the shards are large. Rack separation has priority over balance, so a rack with few nodes gets more replicas
 per node. The greedy cover is one node larger than the stride's in the 20-node case.
 
 ## Later changes

@@ -1,7 +1,7 @@
 # The first reads of a new replica
 
 **Not shipped.** The commit "Raise the share of a new replica's reads gradually" built the last two options, and
-"Give a new replica its full share of the reads again" reverted it.
+"Give a new replica its full share of the reads again" reverted it. [replica-warm-up.md](../decisions/replica-warm-up.md) has what was built instead.
 
 ## Problem
 
