@@ -147,7 +147,7 @@ and the shard briefly had no leader. The rack was destroyed 46 s after the node,
 
 | Obstacle | Measurement | Next to try |
 | --- | --- | --- |
-| CPU time per search | 16.6 ms with the tunnel at saturation, of which 9 ms are scans. 80,000/s on these 72 machines allow 6.5 ms | Scan a frame's parts together, so that they share cache lines. A scan takes 15 times as long as its codes need |
+| CPU time per search | 16.6 ms with the tunnel at saturation, of which 9 ms are scans. 80,000/s on these 72 machines allow 6.5 ms | Scan a frame's parts together, so that they share cache lines. A scan takes about 25 times as long as its codes need |
 | The slowest machine of a shard | 2.4 of 8 cores are idle at saturation, and a round takes five times as long as its typical part | Let a node report its read queue. The CPU weights are clamped, so a saturated slow replica keeps too many scans |
 | A slow survivor | 25,235 failed searches after the loss of one node | Give it no scans and no copies while its peer has capacity, so that it can answer barriers |
 | Training on one node | 66 of 87 s of the indexing, with 71 machines idle | Divide the training among the nodes |
