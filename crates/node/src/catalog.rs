@@ -1,6 +1,6 @@
 //! Changes of collections and aliases.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use liveshard_cluster::Cluster;
 use liveshard_model::{
@@ -12,9 +12,6 @@ use liveshard_shard_map::{Collection, Command, MigrationCommand};
 use liveshard_snapshot::find_restore_of_index;
 use liveshard_transport::Transport;
 use liveshard_write::{Proposer, fence_collection, rebind_names};
-use tokio::time::timeout;
-
-const CONFIG_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Commits a change to the map, and makes it effective on all nodes.
 pub(crate) struct Catalog {
@@ -42,12 +39,16 @@ pub(crate) async fn update_collection(
     };
     let version = catalog.cluster.submit_command(command).await?;
     wait_for_stored_update(&catalog.transport, &catalog.cluster, version).await?;
-    if collection.backup_schedule.is_some() {
-        // It refuses no map, and puts the parameters into the log archive. One shard suffices.
-        let fence = fence_collection(&catalog.proposer, collection, MapVersion(0));
-        let _ = timeout(CONFIG_RECORD_TIMEOUT, fence).await;
+    // The fence puts the parameters into the log archive.
+    let map = catalog.cluster.load_map();
+    let is_archived = (collection.backup_schedule.as_ref())
+        .or(map.find_backup_schedule(collection.id))
+        .is_some();
+    drop(map);
+    match is_archived {
+        true => fence_change(catalog, collection, version, "configuration").await,
+        false => Ok(()),
     }
-    Ok(())
 }
 
 pub(crate) async fn set_payload_index(

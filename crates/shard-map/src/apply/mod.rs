@@ -96,6 +96,10 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
                 replica_counts::abort_obsolete_drops(map, *collection_id, replication_factor)?;
                 replica_counts::supersede_requests(map, *collection_id)?;
             }
+            // Shard leaders then log the parameters for the archive, even if the coordinator fails.
+            if map.find_backup_schedule(*collection_id).is_some() {
+                collections::raise_minimum_map_version(map, *collection_id, map.version);
+            }
             collections::update_collection(edit_collection(map, *collection_id)?, update)
         }
         Command::SetPayloadIndex {

@@ -106,7 +106,8 @@ async fn plan_restore(
             )),
         };
     }
-    let is_splitting = is_split_finishing(&snapshots.cluster.load_map(), name);
+    let is_splitting =
+        collection.is_some() && is_split_finishing(&snapshots.cluster.load_map(), name);
     let mut backup = backups.iter().rfind(|backup| backup.base.time <= time);
     if request.time.is_none() {
         let max_time = now + MAX_FUTURE_TIME;

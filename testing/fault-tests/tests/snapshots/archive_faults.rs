@@ -451,3 +451,35 @@ fn low_disks_leave_no_gap_while_the_store_works() {
         fixture.check_restore(&states[8]).await;
     });
 }
+
+#[test]
+fn parameter_update_without_a_quorum_is_archived_later() {
+    run_simulation(11, async |simulation| {
+        let fixture = Fixture::start(&simulation, 5, 10).await;
+        fixture.cluster.set_replication_factor(SOURCE, 1).await;
+        fixture.cluster.wait_for_convergence().await;
+        set_schedule(&fixture.cluster.get_host(0), Some(DAILY_POLICY))
+            .await
+            .unwrap();
+        let collection = fixture.cluster.get_collection(SOURCE);
+        let node_ids = collection
+            .shards
+            .iter()
+            .map(|shard| shard.replicas[0].node_id);
+        let hosts = Vec::from_iter(node_ids.map(|id| fixture.cluster.find_host(id).unwrap()));
+        hosts.iter().for_each(|host| host.machine.kill_process());
+        sleep(GUARANTEE_TIMEOUT).await;
+        let patch = serde_json::json!({"metadata": {"feed": 2}});
+        let update = UpdateCollection {
+            replication_factor: None,
+            tuning_patch: Payload::from_object(patch.as_object().unwrap()),
+        };
+        let host = fixture.cluster.choose_host();
+        let result = host.run_request(async |node| node.update_collection(SOURCE, update).await);
+        assert_error_contains(result.await, "The configuration changed");
+        hosts.iter().for_each(Host::restart_process);
+        fixture.cluster.wait_for_convergence().await;
+        sleep(ARCHIVE_DELAY).await;
+        fixture.check_restore(&fixture.save_state().await).await;
+    });
+}
