@@ -54,6 +54,8 @@ In [the second run](time-use.md#second-run-5b61e71-on-72-machines), all nodes sw
 So the weights still concentrated the load, and early hedges added three parts per search. Wrong guess: that a machine has capacity to spare up to a reported 40% or 50%. The three changes were not separated, and turns of 6 s include
 the movement of the covers after each switch: without switching, 12,000 searches/s had a p50 of 141 ms and no error.
 
+The weights therefore now end between 12% and 30% instead of 40% and 75%, and early hedges at 20% instead of 50%. That should keep the rules of the light load and the earlier ones at 10,000/s, but **was not measured**.
+
 Forwarding and delegates were within the noise of the latency. With a third of the bytes of the first run, delegates saved 28% of the CPU time, so the bound of 20 nodes may now be too low.
 
 ## What remains

@@ -49,7 +49,7 @@ const HEDGE_BURST_PER_PEER: u32 = 12;
 /// Early hedges add at most 10% to the load, and only while the coordinator has CPU time to spare.
 const EARLY_HEDGE_TOKENS_PER_READ: u32 = 2;
 const MAX_EARLY_HEDGE_TOKENS: u32 = MIN_HEDGE_BURST * HEDGE_COST_TOKENS;
-const MAX_EARLY_HEDGE_CPU_PERMILLE: u16 = 500;
+const MAX_EARLY_HEDGE_CPU_PERMILLE: u16 = 200;
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
 /// The stall delay as a multiple of the hedge delay, and its growth per slow node.
 const STALL_DELAY_FACTOR: u32 = 8;

@@ -14,8 +14,8 @@ const MAX_TYPICAL_RATIO: f64 = 1.25;
 const MAX_EXPONENT: f64 = 10.0;
 /// The exponent falls to zero over this range of the nearest node's CPU permille. Beyond it, the
 /// cluster needs the capacity of its slow machines.
-const SPARE_CPU_PERMILLE: f64 = 400.0;
-const BUSY_CPU_PERMILLE: f64 = 750.0;
+const SPARE_CPU_PERMILLE: f64 = 120.0;
+const BUSY_CPU_PERMILLE: f64 = 300.0;
 
 /// The weights of the replicas of one shard, relative to the one with the shortest round trip.
 pub(crate) struct RoundTripWeights {
@@ -73,9 +73,9 @@ mod tests {
     #[test]
     fn slow_machine_gets_reads_only_as_the_nearest_one_becomes_busy() {
         let round_trips_us = [3_000, 9_000, 4_000];
-        assert_eq!(compute_weights(round_trips_us, 400), [100, 0, 100]);
-        assert_eq!(compute_weights(round_trips_us, 575), [100, 3, 100]);
-        assert_eq!(compute_weights(round_trips_us, 750), [100; 3]);
+        assert_eq!(compute_weights(round_trips_us, 120), [100, 0, 100]);
+        assert_eq!(compute_weights(round_trips_us, 210), [100, 3, 100]);
+        assert_eq!(compute_weights(round_trips_us, 300), [100; 3]);
     }
 
     #[test]
