@@ -35,6 +35,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Checkpoints and restores in the disk account](decisions/disk-account.md)
 - [One disk cost model](decisions/disk-cost-model.md)
 - [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
+- [Rebuild figures of earlier releases](decisions/earlier-rebuild-figures.md)
 - [Extensible formats for shard data](decisions/extensible-data-formats.md)
 - [Defects found by the scripted fault tests](decisions/failure-catalog.md)
 - [Searches over 40 nodes](decisions/fan-out.md)
@@ -48,6 +49,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Only a recovery changes the membership unsafely](decisions/guarded-removals.md)
 - [`drop_replica` ignored `min_active`](decisions/guarded-replica-drops.md)
 - [Which of Qdrant's request fields were ignored](decisions/ignored-request-fields.md)
+- [Interleaved placement](decisions/interleaved-placement.md)
 - [Backups of tens of terabytes](decisions/large-backups.md)
 - [Compaction, opening and checkpoints of large replicas](decisions/large-replicas.md)
 - [Filter columns in list order](decisions/list-ordered-columns.md)
@@ -96,6 +98,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Each metadata recovery has a random id](decisions/recovery-history.md)
 - [Health includes lag](decisions/replica-lag.md)
 - [Replica placement](decisions/replica-placement.md)
+- [The cutover of a new replica](decisions/replica-warm-up.md)
 - [The CPU cost of one request on small clusters](decisions/request-cost.md)
 - [Isolating expensive requests](decisions/request-isolation.md)
 - [Waits after a restart that stay](decisions/restart-waits.md)
