@@ -105,3 +105,11 @@ microseconds is reached only when concurrent reads share the messages.
 
 Not tried: carrying the barrier's answers on the coordinator's own messages, which would cut
 messages at low load.
+
+## Asking the faster voter
+
+On [120 machines](time-use.md), a barrier took 7 to 8 ms on average, and 4 ms between machines whose hosts took no CPU time back. A node now keeps the mean latency of each
+peer's answers. A leader, and a follower without a write in flight, ask another voter if the first choice needs 2 ms more than 1.5 times as long. The mean of a peer that is not asked
+halves every 4 s, so a recovered one is tried again. Any quorum confirms a read, so the choice affects only the latency.
+
+A simulated test shows the choice. **Its gain on real machines was not measured alone.**

@@ -60,3 +60,11 @@ each of nine pairs of windows. Its build took 6 minutes longer.
 - Keeping idle executor threads asleep until the others are saturated. The last row bounds the gain at 5% to 10%, and
   tokio has no such option.
 - Profile-guided optimization, which needs a training workload in the release build.
+
+## Later changes
+
+The [foreground executor](foreground-executor.md), [shared huge pages for the text](program-text.md) and a [profile-guided build](build-profile.md) were built afterwards.
+
+Idle heartbeats were about two thirds of the control thread's 7% on 36 loaded nodes, by their count. Above 20 peers, they are now 15 ms apart per peer instead of 5, and
+still at most 600 ms. That is 600 instead of 200 ms on 36 nodes, and saves 3% by calculation; it was not measured alone. The cost is that a silent peer to which nothing is
+sent is noticed up to 400 ms later. Clusters of up to 21 nodes and of over 101 are unchanged.
