@@ -26,4 +26,12 @@ key distributions and seeds than any reported figure.
   The script therefore disables them, and loses the promotion of indirect calls.
 - The training reaches no replica of over 2 million vectors, no sparse or text search and no transfer. Their functions stay without a profile, and are not optimized for size. They were not measured.
 
-PGO_RESULTS
+Two clusters of six nodes ran side by side on four CPUs of a busy machine, with 200,000 real embeddings, which the training does not use, at 400 searches/s with writes. Both binaries
+were of `5b61e711`, and swapped clusters after two windows. No request failed.
+
+| Build | CPU ms per search |
+| --- | --- |
+| Release | 3.70, 4.27, 3.40, 3.91 |
+| Profile-guided | 3.50, 3.46, 3.19, 3.43 |
+
+That is 6% to 19% less, and below the 30% of an earlier trial. The Debian package is built from it. `cargo install` and the container image are not.

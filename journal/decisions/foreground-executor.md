@@ -65,7 +65,15 @@ So each task now has its own mean (`5b61e711`). Short tasks run first, for at mo
 
 ## Results
 
-RESULTS
+[Search benchmarks](../../docs/search-benchmarks.md#synthetic-vectors-by-cluster-size) has the runs of `dea9a0ef` against `fe075d8a`. They include all other changes between
+those commits, so **the gain of the two-class queue alone was not measured**, and there were fewer than three runs.
+
+- Wide gained 27% in one run, at a higher rate, which fills its frames better. Its p99 of 67 ms is above the bound of 50. The goal of 300 is missed by a factor of three.
+- One node and six nodes gained nothing, so waking a thread for the second long task probably gave back the first version's 10%. Three nodes gained up to 30%.
+- The search p99 of small clusters is about level again, with one window of 6.9 ms against 3.8. Their write p99 remains 1.2 to 1.6 ms higher, probably because a write's
+  task is new, and therefore queues with the scans. Starting the tasks of proposals as short ones is the next thing to try.
+
+The loss of 10% on six between `27618b2` and `7c0b440` was not bisected.
 
 ## Not built
 
