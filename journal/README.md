@@ -19,6 +19,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [How the benchmark measures and checks](decisions/benchmark-method.md)
 - [The plan of a run with a billion points](decisions/billion-points.md)
 - [Bounding what one log entry does](decisions/bounded-writes.md)
+- [The build profile](decisions/build-profile.md)
 - [One class of bulk CPU work](decisions/bulk-cpu-class.md)
 - [Bulk I/O pacing](decisions/bulk-io-pacing.md)
 - [The duration of CI](decisions/ci-duration.md)
@@ -41,6 +42,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Searches over 40 nodes](decisions/fan-out.md)
 - [Payload indexes and the filter planner](decisions/filter-planner.md)
 - [A bulk load on a slow disk blocked reads](decisions/flush-back-pressure.md)
+- [The foreground executor](decisions/foreground-executor.md)
 - [Versions of stored formats and of the peer protocol](decisions/format-versions.md)
 - [Founding a cluster only once](decisions/founding.md)
 - [Full disks](decisions/full-disk.md)
@@ -80,6 +82,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Every local user could read the data](decisions/private-files.md)
 - [A probe budget for the whole collection](decisions/probe-budget.md)
 - [A plan per query, and no work per row or list](decisions/probe-plans.md)
+- [Huge pages for the program text](decisions/program-text.md)
 - [Independent check of the promises](decisions/promise-check.md)
 - [Converting two protocols into one model](decisions/protocol-conversion.md)
 - [Publishing shard maps and tables: RCU, epochs or reference counts](decisions/publishing-shard-tables.md)
