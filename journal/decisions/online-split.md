@@ -94,6 +94,8 @@ Seed 101,482 fails its last step for a limit of the checker: the simulated opera
   test that led there had another cause: a simulated disk of 1 byte has no reserve.
 - A child that waits for its cutover was reported as loading. That refuses the join of a replaced node, whose removal the parent may need for the
   cutover. It now has the condition of its parent. This was found by reading.
+- A restarted child started its group only once its parent had caught up. After the loss of a majority, the parent waited for `recover metadata`, which waits for every
+  group, so the cluster stayed down. An independent test on real processes found this; the simulated recovery had never restarted its survivor. That condition now delays only the decision.
 - The hidden child first kept the parameters of the decision. A node that learns the cutover from the log before the switch from the map would
   have compared the store with those, and removed a new vector column. Every command now copies them.
 

@@ -181,8 +181,9 @@ impl ChildBuilder {
         while !derivation.has_reached_cutover() {
             is_saved = is_saved || (&mut checkpoint).now_or_never().is_some();
             let parent = derivation.get_parent();
+            // A recovery needs the child's group, and a parent without a majority needs that recovery.
             if is_saved
-                && parent.has_caught_up()
+                && (parent.has_caught_up() || !is_undecided(&context, self.key))
                 && (!is_indexing(store.get_store()) || is_indexing(parent.get_store()))
             {
                 break;

@@ -502,7 +502,7 @@ async fn recover_lost_shards(scenario: &Scenario, survivor: &Host) {
 /// Of nine hosts, the metadata group keeps its majority. Of three, it is recovered first.
 #[test]
 fn split_that_loses_its_majority_can_be_recovered() {
-    for host_count in [9, 3] {
+    for (host_count, restarts_survivor) in [(9, false), (3, false), (9, true), (3, true)] {
         for name in [
             "split.decide",
             "split.switch",
@@ -518,6 +518,10 @@ fn split_that_loses_its_majority_can_be_recovered() {
                     [first, second]
                         .iter()
                         .for_each(|host| host.machine.kill_process());
+                    if restarts_survivor {
+                        survivor.machine.kill_process();
+                        survivor.restart_process();
+                    }
                     sleep_seconds(3.0).await;
                     if host_count == 3 {
                         scenario
