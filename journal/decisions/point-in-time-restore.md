@@ -55,6 +55,7 @@ derives the same first cursor from the parent's state, so no entry lies between 
 | A low disk should retain nothing for the archive | Both remaining seeds had full disks. Disks fill evenly, so a low cluster would have had gap after gap, each with a backup. | It retains entries while the cursor has advanced within 15 s. None of 61 seeds with splits then had a gap; the others were not counted again. |
 | A restore needs only the last backup before its time | After all clocks had been 48 hours ahead, `latest` chose the backup from that period and lost later writes. | `latest` ignores backups from the future, and a restore falls back to any backup that covers its time. |
 | A deleted collection ranks above an alias with its name | An independent test ended the runbook for a bad feed with such an alias, and `latest` then restored the bad feed. | The deleted collection serves only the times until the end of its last window. |
+| `latest` is the end of the last window | While uploads failed, it succeeded with an older time, although the collection had later writes. | For a collection that still has its schedule, `latest` is the present or an error. |
 | Each change has a fence in the archive | The same test added a vector name at a cutover. Its fence followed the parent's last archived entry, and the restore lacked the name. | The cutover also carries the parameters. |
 | The children's cursors show that the archive is complete | It deleted a collection just after a switch, before the parents had uploaded their last segments. | A deletion and the removal of a schedule wait for those segments. |
 | One attempt suffices to log a parameter update | It updated a collection without a quorum, got status 200, and later restores lacked the update. | With a schedule, an update is fenced like an index change: leaders repeat the fence, and the request gets 504 without it. |

@@ -115,7 +115,8 @@ async fn plan_restore(
         let windows = compute_base_windows(store, backup).await?;
         let end_time = (windows.into_iter().flatten().last()).map(|window| window.end_time);
         // While a collection accepts writes, the caller expects the present.
-        time = (end_time.filter(|&end_time| end_time >= now || !is_splitting)).unwrap_or(time);
+        time =
+            (end_time.filter(|&end_time| end_time >= now || collection.is_none())).unwrap_or(time);
     }
     if let Some(backup) = backup
         && let Some(plan) = plan_from_backup(store, backup, time).await?

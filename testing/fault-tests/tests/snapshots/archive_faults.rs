@@ -187,9 +187,10 @@ fn store_outage_blocks_no_write_and_leaves_no_gap() {
             sleep(Duration::from_secs(300)).await;
             assert!(fixture.describe_schedule().await.archive_lag_seconds > Some(300));
             if fault != Fault::LostWriteResponse {
-                let result =
-                    restore_to_time(&fixture.cluster.get_host(0), Some(states[1].time)).await;
-                assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+                for time in [Some(states[1].time), None] {
+                    let result = restore_to_time(&fixture.cluster.get_host(0), time).await;
+                    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+                }
             }
 
             stores.iter().for_each(|store| store.clear_fault());
