@@ -109,3 +109,19 @@ def test_history_counts_each_request_of_each_node_once(
     total = sum(map(count_finished_reads, range(NODE_COUNT)))
     assert total >= NODE_COUNT
     wait_until(lambda: set(map(count_reads_in_history, range(NODE_COUNT))) == {total})
+
+
+def test_split_is_neither_a_deletion_nor_a_creation(cluster: DevCluster) -> None:
+    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
+    with cluster.connect_http(0) as http:
+
+        def list_messages() -> list[str]:
+            events = fetch_result(http, "/cluster/events")
+            return [event["message"] for event in events if event["collection_name"] == "divided"]
+
+        http.put("/collections/divided", json=body).raise_for_status()
+        wait_until(list_messages)
+        http.post("/collections/divided/split", json={"shard_number": 2}).raise_for_status()
+        wait_until(lambda: 'the split of "divided" into 2 shards has ended' in list_messages())
+        messages = list_messages()
+    assert [text for text in messages if " was " in text] == ['collection "divided" was created']

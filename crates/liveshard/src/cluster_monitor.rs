@@ -16,6 +16,8 @@ enum Subject {
     Node(NodeId),
     Collection(CollectionId),
     CollectionHealth(CollectionId),
+    /// Has the id of the parent.
+    Split(CollectionId),
     Alias(String),
     Transfer(TransferId),
 }
@@ -89,6 +91,9 @@ pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>, max_version: 
             (server.metrics).retain_collections(|name| map.collection_names.contains_key(name));
             let healths = cluster.estimate_collection_healths(map.clone()).await;
             let state = describe_cluster(&map, &unreachable_ids, &hung_ids, &healths);
+            if let Some(previous_state) = &mut previous_state {
+                follow_splits(&map, previous_state);
+            }
             for event in list_changes(previous_state.as_ref().unwrap_or(&state), &state) {
                 tracing::info!(
                     map_version = map.version.0,
@@ -108,6 +113,17 @@ pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>, max_version: 
     }
 }
 
+/// A split gives its collection a new id, which is neither a deletion nor a creation.
+fn follow_splits(map: &ShardMap, state: &mut ClusterState) {
+    for split in map.splits.values() {
+        for create_subject in [Subject::Collection, Subject::CollectionHealth] {
+            if let Some(subject_state) = state.remove(&create_subject(split.parent_id)) {
+                state.insert(create_subject(split.get_visible_id()), subject_state);
+            }
+        }
+    }
+}
+
 fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event> {
     let mut events = Vec::new();
     for (subject, old) in old_state {
@@ -116,6 +132,7 @@ fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event
                 Subject::Node(_) => "left the cluster",
                 Subject::Collection(_) | Subject::Alias(_) => "was deleted",
                 Subject::Transfer(_) => "was retired",
+                Subject::Split(_) => "has ended",
                 Subject::CollectionHealth(_) => continue,
             };
             events.push(old.build_event(EventLevel::Info, state));
@@ -173,6 +190,22 @@ fn describe_cluster(
         let health = SubjectState::new(state.template.clone(), level, health);
         states.insert(Subject::CollectionHealth(collection_id), health);
         states.insert(Subject::Collection(collection_id), state);
+    }
+    for split in map.splits.values() {
+        let name = &map.collections[&split.get_visible_id()].name;
+        let message = format!(
+            "the split of {} into {} shards",
+            quote_name(name),
+            split.get_shard_count()
+        );
+        let state = match split.get_visible_id() == split.parent_id {
+            true => "started",
+            false => "switched to the new shards",
+        };
+        states.insert(
+            Subject::Split(split.parent_id),
+            describe_name(message, name, state),
+        );
     }
     for alias in map.list_aliases() {
         let (name, target) = (alias.alias_name, alias.collection_name);

@@ -28,6 +28,16 @@ async fn fetch_request_count(
     fetch_series(harness).await[&format!("liveshard_requests_total{{{labels}}}")]
 }
 
+/// Returns the numbers of requests and of failures in the first interval.
+async fn sample_history(harness: &Harness, operation: &str) -> [u64; 2] {
+    let history = &harness.server.history;
+    harness.server.sample_requests(0);
+    history.add_samples(&history.list_own_samples(0, 0));
+    let report = harness.fetch_result("GET /cluster/history", "").await;
+    ["request_count", "failure_count"]
+        .map(|name| report["operations"][operation][0][name].as_u64().unwrap())
+}
+
 #[tokio::test]
 async fn both_protocols_report_the_same_outcomes() {
     for (error, outcome) in [
@@ -55,6 +65,16 @@ async fn both_protocols_report_the_same_outcomes() {
             );
             assert_eq!(fetch_series(&harness).await[&name], 1.0);
         }
+        let failure_count = if matches!(outcome, "ok" | "client_error") {
+            0
+        } else {
+            2
+        };
+        assert_eq!(
+            sample_history(&harness, "search").await,
+            [2, failure_count],
+            "{outcome}"
+        );
     }
 }
 
@@ -93,6 +113,7 @@ async fn disconnected_request_is_counted_as_cancelled() {
     tokio::time::timeout(Duration::from_secs(120), wait_for_count)
         .await
         .unwrap();
+    assert_eq!(sample_history(&harness, "read").await, [1, 1]);
 }
 
 #[tokio::test]
