@@ -76,3 +76,10 @@ fn restores_to_a_time_have_exactly_the_earlier_writes() {
         run_random_faults(seed);
     }
 }
+
+/// See `docs/known-issues.md`. Any change of the schedule can hide the bug from this seed.
+#[test]
+#[should_panic(expected = "the status names no remedy")]
+fn status_names_a_remedy_after_a_crash_during_a_voter_change() {
+    run_random_faults(9274);
+}
