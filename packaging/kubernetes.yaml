@@ -50,7 +50,7 @@ spec:
               labelSelector: { matchLabels: { app: liveshard } }
       containers:
         - name: liveshard
-          image: registry.example/liveshard:0.3.0
+          image: registry.example/liveshard:0.5.0
           command:
             - sh
             - -c

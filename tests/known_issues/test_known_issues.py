@@ -1,7 +1,8 @@
 """Runs the scripts that show the open bugs, as expected failures, and those of `fixed_bugs.toml`.
 Requires root and cgroup v1.
 
-LIVESHARD_BINARY names a release build, and LIVESHARD_PREVIOUS_BINARY the previous release.
+LIVESHARD_BINARY names a release build, and LIVESHARD_0_3_0_BINARY and LIVESHARD_0_4_0_BINARY
+those releases.
 """
 
 import os

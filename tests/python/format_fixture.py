@@ -51,5 +51,5 @@ class FormatFixture:
             path.unlink()
 
     def write_archive(self, output_path: Path) -> None:
-        with tarfile.open(output_path, "w:xz", preset=9) as archive:
+        with tarfile.open(output_path, "x:xz", preset=9) as archive:
             archive.add(self.directory, ".")

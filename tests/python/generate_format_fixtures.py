@@ -15,6 +15,7 @@ from pathlib import Path
 import httpx
 from dev_cluster import BINARY_PATH, REPOSITORY_ROOT, fetch_result, wait_until
 from format_fixture import FIXTURE_DIRECTORY, FormatFixture
+from hybrid_fixture import fill_hybrid_collection
 from qdrant_client import QdrantClient, models
 from reference import build_filter, build_match_filter
 
@@ -136,11 +137,13 @@ def fill_cluster(fixture: FormatFixture) -> None:
     fixture.save_collection(http, "products")
     saved_collection = describe_collection(reference, http, "products")
     interrupt_migration(fixture)
+    hybrid_collection = fill_hybrid_collection(http)
     for target in (reference, client):
         apply_every_write(target, 2)
     expectations = {
         "aliases": [alias],
         "saved_collection": saved_collection,
+        "hybrid_collection": hybrid_collection,
         "collections": {
             name: describe_collection(reference, http, name) for name in ("products", "events")
         },

@@ -15,11 +15,12 @@ from format_fixture import FIXTURE_DIRECTORY, FormatFixture
 
 NEWER_VERSION = 1000
 NEWER_VERSION_PATTERN = rf"format version is {NEWER_VERSION}, expected at most \d+; a newer"
+FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.iterdir())
+# Releases up to 0.3.0 lack the features of `hybrid_fixture.py`.
+HYBRID_FIXTURE_PATHS = FIXTURE_PATHS[3:]
 
 
-@pytest.fixture(
-    name="fixture", params=sorted(FIXTURE_DIRECTORY.iterdir()), ids=lambda path: path.name
-)
+@pytest.fixture(name="fixture", params=FIXTURE_PATHS, ids=lambda path: path.name)
 def unpack_fixture(tmp_path: Path, request: pytest.FixtureRequest) -> FormatFixture:
     with tarfile.open(request.param) as archive:
         archive.extractall(tmp_path)
@@ -74,7 +75,8 @@ def test_data_directory_has_all_content(
 ) -> None:
     assert fetch_result(http, "/aliases")["aliases"] == expected["aliases"]
     names = {collection["name"] for collection in fetch_result(http, "/collections")["collections"]}
-    assert names == {"migrated", *expected["collections"]}
+    hybrid_names = ["hybrid"] if "hybrid_collection" in expected else []
+    assert names == {"migrated", *hybrid_names, *expected["collections"]}
     for node_index in range(NODE_COUNT):
         for name, collection in expected["collections"].items():
             assert_collection_equals(fixture.cluster.connect_http(node_index), name, collection)
@@ -92,11 +94,33 @@ def test_archive_is_restored(fixture: FormatFixture, http: httpx.Client, expecte
 
 
 def test_backup_is_restored(http: httpx.Client, expected: dict) -> None:
-    [backup] = fetch_result(http, "/backups")
+    backups = fetch_result(http, "/backups")
+    [backup] = [backup for backup in backups if backup["collection_name"] == "products"]
     assert http.post(f"/backups/{backup['name']}/verify").json()["result"]["valid"]
     body = {"collection_name": "copy"}
     http.post(f"/backups/{backup['name']}/restore", json=body).raise_for_status()
     assert_collection_equals(http, "copy", expected["saved_collection"])
+
+
+def assert_reads_equal(http: httpx.Client, name: str, reads: list[dict]) -> None:
+    for read in reads:
+        path = f"/collections/{name}/points/{read['operation']}"
+        points = http.post(path, json=read["request"]).raise_for_status().json()["result"]["points"]
+        assert points == read["points"], read["request"]
+
+
+@pytest.mark.parametrize("fixture", HYBRID_FIXTURE_PATHS, ids=lambda path: path.name, indirect=True)
+def test_hybrid_collection_and_its_log_archive_are_intact(
+    fixture: FormatFixture, http: httpx.Client, expected: dict
+) -> None:
+    for node_index in range(NODE_COUNT):
+        node_http = fixture.cluster.connect_http(node_index)
+        assert_reads_equal(node_http, "hybrid", expected["hybrid_collection"]["reads"])
+    for index, restore in enumerate(expected["hybrid_collection"]["restores"]):
+        body = {"collection_name": f"copy{index}", "time": restore["time"]}
+        response = http.post("/collections/hybrid/backups/restore", json=body)
+        assert response.is_success, response.text
+        assert_reads_equal(http, f"copy{index}", restore["reads"])
 
 
 def run_migration(fixture: FormatFixture, **state_changes: object) -> subprocess.CompletedProcess:
@@ -111,6 +135,12 @@ def run_migration(fixture: FormatFixture, **state_changes: object) -> subprocess
 
 def test_migration_resumes(fixture: FormatFixture, http: httpx.Client, expected: dict) -> None:
     result = run_migration(fixture)
+    # From release 0.4.0 on, the target has a lock, which names the source with its former port.
+    if "hybrid_collection" in expected:
+        assert result.returncode == 1 and "is locked by a migration" in result.stderr, result
+        url_argument = f"--url={fixture.cluster.get_url(0)}"
+        subprocess.run([BINARY_PATH, "migrate", "migrated", "--unlock", url_argument], check=True)
+        result = run_migration(fixture)
     assert result.returncode == 0 and re.search("Resuming after [1-9]", result.stderr), result
     body = {"metadata": {"liveshard_migration": None}}
     http.patch("/collections/migrated", json=body).raise_for_status()
@@ -162,7 +192,7 @@ def test_newer_archive_is_refused(fixture: FormatFixture, http: httpx.Client) ->
 
 
 def test_newer_backup_is_refused(fixture: FormatFixture, http: httpx.Client) -> None:
-    [plan_path] = (fixture.store_directory / "plans").iterdir()
+    plan_path = min((fixture.store_directory / "plans").iterdir())
     raise_format_version(plan_path, b"LSBACKUP")
     response = http.post(f"/backups/{plan_path.name}/restore", json={"collection_name": "copy"})
     assert response.is_error and re.search(NEWER_VERSION_PATTERN, response.text)

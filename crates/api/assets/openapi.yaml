@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: liveshard
-  version: 0.3.0
+  version: 0.5.0
   description: >-
     The routes that liveshard adds to Qdrant's REST interface. On a server with API keys, GET
     requests accept the read-only key, and all others need the read-write key.

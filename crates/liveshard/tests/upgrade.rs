@@ -1,4 +1,4 @@
-//! Upgrades of real processes. `tools/build-previous-release` builds release 0.3.0.
+//! Upgrades of real processes. `tools/build-previous-release` builds the earlier releases.
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
@@ -14,15 +14,26 @@ use liveshard_testkit::{
 };
 use serde_json::{Value, json};
 
-fn get_previous_binary_path() -> Result<PathBuf> {
-    let path = std::env::var_os("LIVESHARD_PREVIOUS_BINARY");
-    Ok(path.context("LIVESHARD_PREVIOUS_BINARY is not set")?.into())
+fn get_release_binary_path(version: &str) -> Result<PathBuf> {
+    let name = format!("LIVESHARD_{}_BINARY", version.replace('.', "_"));
+    let path = std::env::var_os(&name);
+    Ok(path.with_context(|| format!("{name} is not set"))?.into())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "requires LIVESHARD_PREVIOUS_BINARY"]
-async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
-    let previous_binary_path = get_previous_binary_path()?;
+#[ignore = "requires LIVESHARD_0_3_0_BINARY"]
+async fn no_request_fails_during_a_rolling_upgrade_from_0_3_0() -> Result<()> {
+    check_rolling_upgrade("0.3.0").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires LIVESHARD_0_4_0_BINARY"]
+async fn no_request_fails_during_a_rolling_upgrade_from_0_4_0() -> Result<()> {
+    check_rolling_upgrade("0.4.0").await
+}
+
+async fn check_rolling_upgrade(previous_version: &str) -> Result<()> {
+    let previous_binary_path = get_release_binary_path(previous_version)?;
     let directory = tempfile::tempdir()?;
     let options = UpgradeOptions {
         previous_binary_path,
@@ -42,11 +53,22 @@ async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
         .with_context(|| format!("the logs are in {}", directory.keep().display()))
 }
 
-/// Otherwise, the pages of one query repeat points when they reach replicas of both releases.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "requires LIVESHARD_PREVIOUS_BINARY"]
-async fn mixed_releases_return_the_same_hits() -> Result<()> {
-    let (directory, previous_path) = (tempfile::tempdir()?, get_previous_binary_path()?);
+#[ignore = "requires LIVESHARD_0_3_0_BINARY"]
+async fn mixed_releases_return_the_same_hits_beside_0_3_0() -> Result<()> {
+    check_hits_of_mixed_releases("0.3.0").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires LIVESHARD_0_4_0_BINARY"]
+async fn mixed_releases_return_the_same_hits_beside_0_4_0() -> Result<()> {
+    check_hits_of_mixed_releases("0.4.0").await
+}
+
+/// With other hits, the pages of one query repeat points when they reach replicas of both releases.
+async fn check_hits_of_mixed_releases(previous_version: &str) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let previous_path = get_release_binary_path(previous_version)?;
     let binary_path = PathBuf::from(env!("CARGO_BIN_EXE_liveshard"));
     let (changed_count, search_count) =
         count_changed_searches(directory.path(), &previous_path, &binary_path).await?;

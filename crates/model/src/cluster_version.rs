@@ -18,11 +18,13 @@ impl ClusterVersion {
     pub const V3: Self = Self(3);
     /// Release 0.4.0.
     pub const V4: Self = Self(4);
+    /// Release 0.5.0.
+    pub const V5: Self = Self(5);
     /// The lowest version at which a node serves. A node uses its messages and formats even while the
     /// shard map has a lower one, which the metadata leader raises before any other change.
     pub const MINIMUM: Self = Self::V3;
     /// The highest version that this release supports. New clusters start with it.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 }
 
 impl Default for ClusterVersion {

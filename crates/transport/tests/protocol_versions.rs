@@ -46,8 +46,8 @@ fn caller_is_accepted_only_with_a_common_version() {
             let reply = postcard::from_bytes::<Result<(), String>>(&frame[2..]).unwrap();
             ([frame[0], frame[1]], reply)
         };
-        for (min_version, max_version) in [(1, 3), (3, 3), (3, 4), (4, 5)] {
-            assert_eq!(send_hello(min_version, max_version).await, ([3, 4], Ok(())));
+        for (min_version, max_version) in [(1, 3), (3, 3), (3, 4), (4, 5), (5, 6)] {
+            assert_eq!(send_hello(min_version, max_version).await, ([3, 5], Ok(())));
         }
         for (min_version, max_version) in [(1, 1), (1, 2), (2, 2)] {
             let reason = send_hello(min_version, max_version).await.1.unwrap_err();
@@ -55,10 +55,10 @@ fn caller_is_accepted_only_with_a_common_version() {
             assert!(reason.contains(&expected_text), "{reason}");
         }
         callee_runtime.raise_cluster_version(ClusterVersion::V4);
-        assert_eq!(send_hello(3, 4).await, ([4, 4], Ok(())));
-        for (min_version, max_version) in [(1, 3), (3, 3), (5, 6)] {
+        assert_eq!(send_hello(3, 4).await, ([4, 5], Ok(())));
+        for (min_version, max_version) in [(1, 3), (3, 3), (6, 7)] {
             let reason = send_hello(min_version, max_version).await.1.unwrap_err();
-            let expected_text = format!("4..=4 and the other side {min_version}..={max_version}");
+            let expected_text = format!("4..=5 and the other side {min_version}..={max_version}");
             assert!(reason.contains(&expected_text), "{reason}");
         }
     });
@@ -86,7 +86,7 @@ fn member_below_the_minimum_version_is_refused() {
 
 #[test]
 fn caller_names_the_versions_of_an_incompatible_callee() {
-    check_refused_callee([5, 6], "3..=4 and the other side 5..=6");
+    check_refused_callee([6, 7], "3..=5 and the other side 6..=7");
     check_refused_callee([1, 1], "a node at cluster version 1 cannot run");
     check_refused_callee([2, 3], "a node at cluster version 2 cannot run");
 }

@@ -11,7 +11,7 @@ from .memory import get_memory_mib, limit_memory
 from .network import PEER_PORT, drop_packets, heal_network, split_network
 from .node import Node
 from .programs import run_program
-from .scenario import get_previous_binary, log_message, run_scenario
+from .scenario import get_release_binary, log_message, run_scenario
 from .waiting import SetupError, poll_until, wait_until
 
 __all__ = [
@@ -25,7 +25,7 @@ __all__ = [
     "block_directory",
     "drop_packets",
     "get_memory_mib",
-    "get_previous_binary",
+    "get_release_binary",
     "heal_network",
     "limit_memory",
     "log_message",

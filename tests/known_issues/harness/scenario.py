@@ -33,8 +33,8 @@ def log_message(message: object) -> None:
     print(f"{time.strftime('%H:%M:%S')} {message}")
 
 
-def get_previous_binary() -> str:
-    return os.path.abspath(os.environ["LIVESHARD_PREVIOUS_BINARY"])
+def get_release_binary(version: str) -> str:
+    return os.path.abspath(os.environ[f"LIVESHARD_{version.replace('.', '_')}_BINARY"])
 
 
 def enter_namespaces() -> None:

@@ -6,13 +6,13 @@ In the control, all three return upgraded.
 
 import time
 
-from harness import Cluster, get_previous_binary, poll_until, run_scenario, wait_until
+from harness import Cluster, get_release_binary, poll_until, run_scenario, wait_until
 
 POINT_COUNT = 100
 
 
 def check_removals(cluster: Cluster, is_control: bool) -> str | None:
-    previous_binary = get_previous_binary()
+    previous_binary = get_release_binary("0.3.0")
     nodes = cluster.start_nodes(5, "--max-cluster-version=2", binary=previous_binary)
     cluster.serve_arguments = ()
     upgraded_node, survivors = nodes[0], nodes[:3]

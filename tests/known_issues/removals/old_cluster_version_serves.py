@@ -1,7 +1,7 @@
 """A cluster at version 1 is killed under load and upgraded, while one of its members is dead.
 
-An earlier attempt to upgrade a single node must be refused. The dead member returns first with the
-previous release, and then with the new one. The control has no dead member and no such attempt.
+An earlier attempt to upgrade a single node must be refused. The dead member returns first with
+release 0.3.0, and then with the new one. The control has no dead member and no such attempt.
 """
 
 import itertools
@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
-from harness import Cluster, Node, get_previous_binary, poll_until, run_scenario
+from harness import Cluster, Node, get_release_binary, poll_until, run_scenario
 
 REFUSAL_TEXT = "Stop all nodes of the cluster"
 
@@ -61,7 +61,7 @@ def check_nodes(nodes: Sequence[Node], version: int, acknowledged_ids: set[int])
 
 
 def check_upgrade(cluster: Cluster, is_control: bool) -> str | None:
-    previous_binary = get_previous_binary()
+    previous_binary = get_release_binary("0.3.0")
     nodes = cluster.start_nodes(3, "--max-cluster-version=1", binary=previous_binary)
     cluster.serve_arguments = ()
     nodes[0].create_collection("c", shard_number=3)

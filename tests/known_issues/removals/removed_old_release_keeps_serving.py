@@ -1,4 +1,4 @@
-"""Two nodes of the previous release return after a recovery that removed them during an upgrade.
+"""Two nodes of release 0.3.0 return after a recovery that removed them during an upgrade.
 
 They reach the survivor at its former address. The control holds the cluster version.
 """
@@ -6,11 +6,11 @@ They reach the survivor at its former address. The control holds the cluster ver
 import signal
 import time
 
-from harness import Cluster, SetupError, get_previous_binary, poll_until, run_scenario, wait_until
+from harness import Cluster, SetupError, get_release_binary, poll_until, run_scenario, wait_until
 
 
 def check_removed_nodes(cluster: Cluster, is_control: bool) -> str | None:
-    *lost_nodes, survivor = cluster.start_nodes(3, binary=get_previous_binary())
+    *lost_nodes, survivor = cluster.start_nodes(3, binary=get_release_binary("0.3.0"))
     survivor.create_collection("c", shard_number=1)
     survivor.upsert_points("c", [{"id": 1, "vector": [1, 1]}])
     survivor.stop_process(signal.SIGTERM)
@@ -27,7 +27,7 @@ def check_removed_nodes(cluster: Cluster, is_control: bool) -> str | None:
         if status != 0:
             raise SetupError(f"recover {group} exited with {status}: {output}")
     if not is_control:
-        wait_until(lambda: survivor.get_cluster_version() == 4, 10, "the cluster version is 4")
+        wait_until(lambda: survivor.get_cluster_version() == 5, 10, "the cluster version is 5")
     survivor.fetch_result("POST", "/collections/c/points/delete", {"points": [1]})
     time.sleep(3)
 

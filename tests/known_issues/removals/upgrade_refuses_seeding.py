@@ -1,17 +1,17 @@
 """During a rolling upgrade, a written shard refuses to seed a replica from its own snapshot.
 
-All its replicas run the previous release, and have purged the snapshot's last write. The control
+All its replicas run release 0.3.0, and have purged the snapshot's last write. The control
 upgrades no node.
 """
 
 import signal
 import time
 
-from harness import Cluster, get_previous_binary, run_scenario, wait_until
+from harness import Cluster, get_release_binary, run_scenario, wait_until
 
 
 def check_seeding(cluster: Cluster, is_control: bool) -> str | None:
-    nodes = cluster.start_nodes(4, binary=get_previous_binary())
+    nodes = cluster.start_nodes(4, binary=get_release_binary("0.3.0"))
     path = "/collections/c/shards/0/snapshots"
     nodes[0].create_collection("c", shard_number=1, replication_factor=3)
     target, holder, *_ = sorted(nodes, key=lambda node: len(node.list_local_shards("c")))
