@@ -76,23 +76,3 @@ fn restores_to_a_time_have_exactly_the_earlier_writes() {
         run_random_faults(seed);
     }
 }
-
-// Each test below shows a bug of `docs/known-issues.md`. A change of the schedule can hide it from its seed.
-
-#[test]
-#[should_panic(expected = "the status names no remedy")]
-fn status_names_a_remedy_after_a_crash_during_a_voter_change() {
-    run_random_faults(9274);
-}
-
-#[test]
-#[should_panic(expected = "the remedies have not ended the outage")]
-fn status_proposes_no_recovery_that_is_refused() {
-    run_random_faults(8233);
-}
-
-#[test]
-#[should_panic(expected = "have reached their limit of its memory")]
-fn status_reports_a_node_whose_points_fill_its_memory() {
-    run_random_faults(11534);
-}

@@ -12,6 +12,7 @@ mod forked_logs;
 mod founding;
 mod full_disk;
 mod joins;
+mod lasting_outages;
 mod lost_nodes;
 mod lost_records;
 mod majority_loss;

@@ -1,0 +1,155 @@
+//! Outages that the random fault test has found. Each must end by itself, or through the first command
+//! that the status proposes. A `should_panic` marks a bug of `docs/known-issues.md`.
+
+use std::{path::Path, time::Duration};
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT};
+use liveshard_model::{ClusterOperation, ClusterOverview, Error, OperatorService};
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::{
+    majority_loss::{recover_metadata, stop_hosts, write_unrecorded_point},
+    *,
+};
+
+async fn fetch_overview(host: &Host) -> ClusterOverview {
+    let overview = host.run_request(async |node| node.get_overview().await);
+    overview.await.unwrap()
+}
+
+/// Drains the metadata leader. All nodes stop `delay` after it has begun to decide its replacement, and
+/// another voter loses its disk.
+async fn crash_during_voter_change(simulation: &Simulation, delay: Duration) -> Host {
+    let cluster = TestCluster::start(simulation, 4).await;
+    sleep(GUARANTEE_TIMEOUT).await;
+    let leader_id = fetch_overview(&cluster.get_host(0))
+        .await
+        .metadata_leader_id;
+    let leader = cluster.find_host(leader_id.unwrap()).unwrap();
+    let mut followers = Vec::from_iter(
+        (cluster.load_latest_map().metadata_group.voters.iter())
+            .filter_map(|voter| cluster.find_host(voter.node_id)),
+    );
+    followers.retain(|host| host.index != leader.index);
+    let completion =
+        (leader.machine.get_failpoints()).hold_failpoint("cluster.complete_voter_change");
+    let drain = ClusterOperation::Drain {
+        peer_ids: [leader.get_node_id()].into(),
+    };
+    let request = leader.run_request(async |node| node.run_operation(drain, false).await);
+    request.await.unwrap();
+    completion.wait_for_hits(1).await;
+    let mut new_voters = cluster.list_hosts();
+    new_voters.retain(|host| {
+        host.index != leader.index && followers.iter().all(|voter| voter.index != host.index)
+    });
+    new_voters[0].machine.kill_process();
+    drop(completion);
+    sleep(delay).await;
+    (followers.iter()).for_each(|host| host.machine.cut_power());
+    let mut survivors = cluster.list_hosts();
+    survivors.retain(|host| host.index != followers[0].index);
+    survivors.iter().for_each(Host::restart_process);
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    followers[0].restart_with_empty_disk();
+    sleep(2 * REBUILD_DELAY).await;
+    leader
+}
+
+/// The final configuration is only in the log of the leader that it removes.
+#[test]
+#[should_panic(expected = "the status names no remedy")]
+fn status_names_a_remedy_after_a_crash_during_a_voter_change() {
+    for delay_ms in 0..12 {
+        run_seeds(async |simulation| {
+            let host =
+                crash_during_voter_change(&simulation, Duration::from_millis(delay_ms)).await;
+            let mut overview = fetch_overview(&host).await;
+            assert!(
+                overview.is_available() || overview.iter_remedies_mut().next().is_some(),
+                "the status names no remedy: {overview:?}"
+            );
+        });
+    }
+}
+
+/// An announced removal of the founder has not committed, so the other survivor ignores its maps.
+#[test]
+#[should_panic(expected = "a survivor has not received the recovered map")]
+fn survivor_that_ignores_the_founder_receives_the_recovered_map() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let hosts = cluster.list_hosts();
+        let (founder, survivor) = (&hosts[0], &hosts[1]);
+        sleep(GUARANTEE_TIMEOUT).await;
+        stop_hosts(&hosts[2..]).await;
+        let runtime = survivor.machine.get_runtime();
+        let (disk, directory) = (runtime.get_disk(), Path::new("metadata/ignored-peers"));
+        disk.create_directory(directory).await.unwrap();
+        let path = directory.join(founder.get_node_id().to_string());
+        disk.create_file(&path).await.unwrap();
+        survivor.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        recover_metadata(founder, true).await.unwrap();
+        sleep(RECOVERY_TIMEOUT).await;
+        assert!(
+            survivor.load_map().unwrap().nodes.len() == 2,
+            "a survivor has not received the recovered map"
+        );
+    });
+}
+
+/// One replica needs a checkpoint, and the only other current one loads slowly after a reboot. The third
+/// node confirms that disk, and returns with an old disk of its own before the replica has loaded.
+#[test]
+#[should_panic(expected = "the shard has no leader")]
+fn confirmed_disk_serves_after_its_witness_is_rolled_back() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        let [rebooted, lagging, witness] = [0, 1, 2].map(|index| &hosts[index]);
+        let image = witness.machine.get_disk().save_image();
+        lagging.machine.cut_power();
+        for key in 0..400 {
+            let write = async |_| write_unrecorded_point(rebooted, FIRST_STATIC_KEY + key).await;
+            cluster.retry_on_hosts(write).await;
+        }
+        let copy = (lagging.machine.get_failpoints()).hold_failpoint("transfer.write_chunk");
+        lagging.restart_process();
+        copy.wait_for_hits(1).await;
+        let opening = (rebooted.machine.get_failpoints()).hold_failpoint("transfer.open_replica");
+        rebooted.machine.cut_power();
+        rebooted.restart_process();
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        joins::reboot_from_image(witness, &image);
+        wait_until(RECOVERY_TIMEOUT, || witness.find_node_id().is_none()).await;
+        drop((opening, copy));
+        sleep(RECOVERY_TIMEOUT).await;
+        let result = workload.count_keys(rebooted, None).await;
+        let overview = fetch_overview(rebooted).await;
+        assert!(result.is_ok(), "the shard has no leader: {overview:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the status hides the refusal of new points")]
+fn status_reports_a_node_whose_points_fill_its_memory() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::new(&simulation, 3);
+        (cluster.get_host(2).machine).set_available_memory_bytes(256 << 10);
+        cluster.start_hosts(|_| {}).await;
+        Workload::create_collection(&cluster, NAME, 1, 3).await;
+        let (host, mut keys) = (cluster.get_host(0), 0..100_000);
+        while !matches!(
+            write_unrecorded_point(&host, keys.next().unwrap()).await,
+            Err(Error::DiskFull(_))
+        ) {}
+        sleep(GUARANTEE_TIMEOUT).await;
+        let overview = format!("{:?}", fetch_overview(&host).await);
+        assert!(
+            overview.to_lowercase().contains("memory"),
+            "the status hides the refusal of new points: {overview}"
+        );
+    });
+}
