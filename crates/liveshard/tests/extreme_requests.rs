@@ -262,3 +262,25 @@ async fn large_searches_on_a_wide_cluster_stay_within_the_memory_limit() {
     wait_until_memory_is_released(&cluster).await;
     cluster.check_processes().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires root and the memory cgroup controller"]
+async fn payload_updates_stay_within_a_memory_limit_that_was_set_before_the_start() {
+    let (_directory, mut cluster) = start_cluster(3, true).await;
+    cluster.terminate_processes().await.unwrap();
+    limit_memory(&cluster, MEMORY_LIMIT_BYTES);
+    for node in cluster.get_nodes_mut() {
+        node.start_process().unwrap();
+    }
+    cluster.wait_until_ready().await.unwrap();
+    let mut client = ExtremeClient::new(&cluster).unwrap();
+    let mut request = RequestKind::SetPayload.build_request(0.193);
+    request.copy_count = 4;
+    client.load_dataset(&request).await.unwrap();
+    let outcomes = client.send_copies(&request, 0).await.unwrap();
+    cluster.check_processes().unwrap();
+    let is_failure = |outcome| matches!(outcome, &Outcome::Failure(_));
+    assert!(!outcomes.iter().any(is_failure), "{outcomes:?}");
+    wait_until_memory_is_released(&cluster).await;
+    cluster.check_processes().unwrap();
+}

@@ -10,7 +10,7 @@ use tokio::sync::{Mutex, Notify};
 /// Grants reservations in the order of their requests, while the usage is within the limit. Unlike
 /// with a semaphore, a large request does not wait for all holders, of which one may be blocked.
 pub(crate) struct ByteBudget {
-    limit_bytes: usize,
+    get_limit_bytes: Box<dyn Fn() -> usize + Send + Sync>,
     used_bytes: AtomicUsize,
     queue: Mutex<()>,
     released: Notify,
@@ -22,9 +22,9 @@ pub(crate) struct Reservation {
 }
 
 impl ByteBudget {
-    pub fn new(limit_bytes: usize) -> Arc<Self> {
+    pub fn new(get_limit_bytes: impl Fn() -> usize + Send + Sync + 'static) -> Arc<Self> {
         Arc::new(Self {
-            limit_bytes,
+            get_limit_bytes: Box::new(get_limit_bytes),
             used_bytes: AtomicUsize::new(0),
             queue: Mutex::default(),
             released: Notify::new(),
@@ -46,7 +46,7 @@ impl ByteBudget {
 
     pub async fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> Reservation {
         let _guard = self.queue.lock().await;
-        while self.get_used_bytes() > self.limit_bytes {
+        while self.get_used_bytes() > (self.get_limit_bytes)() {
             self.released.notified().await;
         }
         self.charge_bytes(byte_count)
@@ -58,7 +58,9 @@ impl Reservation {
         let old_byte_count = std::mem::replace(&mut self.byte_count, byte_count);
         if byte_count != old_byte_count {
             let increase_bytes = byte_count.wrapping_sub(old_byte_count);
-            if self.budget.used_bytes.fetch_add(increase_bytes, SeqCst) > self.budget.limit_bytes {
+            self.budget.used_bytes.fetch_add(increase_bytes, SeqCst);
+            // A waiter may have seen a lower limit than the present one.
+            if byte_count < old_byte_count {
                 self.budget.released.notify_one();
             }
         }

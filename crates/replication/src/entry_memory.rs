@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::NodeId;
 use liveshard_raft::{MAX_APPEND_BYTES, Member, Raft};
+use liveshard_runtime::{MemoryAccount, MemoryShare};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -28,7 +29,7 @@ const MAX_SEND_BYTES: usize = 256 << 20;
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct EntryMemory {
-    limit_bytes: usize,
+    account: Arc<MemoryAccount>,
     /// The caches, and the cached entries that are being applied.
     cache_budget: Arc<ByteBudget>,
     ordinary_replay_budget: Arc<ByteBudget>,
@@ -39,15 +40,13 @@ pub(crate) struct EntryMemory {
 }
 
 impl EntryMemory {
-    /// The caches take 3/8 of `share_bytes`, the three budgets for reads 3/8, and two peers the rest.
-    pub fn new(share_bytes: u64) -> Self {
-        let limit_bytes = (share_bytes / 8) as usize;
+    pub fn new(account: &Arc<MemoryAccount>) -> Self {
         Self {
-            limit_bytes,
-            cache_budget: ByteBudget::new(2 * limit_bytes),
-            ordinary_replay_budget: ByteBudget::new(limit_bytes),
-            large_replay_budget: ByteBudget::new(limit_bytes),
-            scan_budget: ByteBudget::new(limit_bytes),
+            account: account.clone(),
+            cache_budget: create_budget(account, usize::MAX),
+            ordinary_replay_budget: create_budget(account, usize::MAX),
+            large_replay_budget: create_budget(account, usize::MAX),
+            scan_budget: create_budget(account, usize::MAX),
             send_budgets: Mutex::default(),
         }
     }
@@ -63,8 +62,8 @@ impl EntryMemory {
         let cached_bytes = raft.get_log().get_cached_bytes();
         reservation.set_byte_count(cached_bytes);
         let max_total_bytes = match cached_bytes <= MAX_ORDINARY_BYTES {
-            true => 3 * self.limit_bytes,
-            false => 2 * self.limit_bytes,
+            true => 3 * get_limit_bytes(&self.account),
+            false => 2 * get_limit_bytes(&self.account),
         };
         if cached_bytes >= MIN_EVICTED_BYTES && self.cache_budget.get_used_bytes() > max_total_bytes
         {
@@ -93,12 +92,21 @@ impl EntryMemory {
         node_id: NodeId,
         entry_bytes: usize,
     ) -> Option<Reservation> {
-        let create_budget = || ByteBudget::new(self.limit_bytes.min(MAX_SEND_BYTES));
         let budget = (self.send_budgets.lock().entry(node_id))
-            .or_insert_with(create_budget)
+            .or_insert_with(|| create_budget(&self.account, MAX_SEND_BYTES))
             .clone();
         reserve_entry(&budget, entry_bytes).await
     }
+}
+
+/// Returns an eighth of the share. The caches take three, the budgets for reads three, and two peers the rest.
+fn get_limit_bytes(account: &MemoryAccount) -> usize {
+    (account.get_share_bytes(MemoryShare::LogEntries) / 8) as usize
+}
+
+fn create_budget(account: &Arc<MemoryAccount>, max_bytes: usize) -> Arc<ByteBudget> {
+    let account = account.clone();
+    ByteBudget::new(move || get_limit_bytes(&account).min(max_bytes))
 }
 
 /// A batch exceeds `MAX_APPEND_BYTES` only if it is a single entry. Other batches never wait.

@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, future::Shared};
 use liveshard_model::{NodeId, ReplicaId};
 use liveshard_raft::{Condition, LogId, Member, Raft, Startup};
-use liveshard_runtime::{MemoryShare, Runtime, Task};
+use liveshard_runtime::{Runtime, Task};
 use liveshard_transport::Transport;
 use liveshard_wal::Wal;
 use parking_lot::{Mutex, RwLock};
@@ -85,11 +85,7 @@ impl Replication {
             vote_floors: Mutex::new(wal.list_groups().into_iter().map(|id| (id, None)).collect()),
             context: Arc::new(Context {
                 barrier: ReadBarrier::start(transport.clone(), watermarks.clone()),
-                entry_memory: EntryMemory::new(
-                    runtime
-                        .get_memory_account()
-                        .get_share_bytes(MemoryShare::LogEntries),
-                ),
+                entry_memory: EntryMemory::new(runtime.get_memory_account()),
                 runtime,
                 transport,
                 wal,

@@ -16,6 +16,7 @@ mod host;
 mod memory_account;
 mod memory_budget;
 mod network;
+mod proportional_semaphore;
 mod quota;
 mod rate_limiter;
 mod reclaimer;
@@ -39,8 +40,9 @@ pub use disk::{
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
 pub use host::{DiskLimits, ForegroundExecutor, bind_listener, set_allocator_purge};
-pub use memory_account::{MemoryAccount, MemoryCharge, MemoryShare};
+pub use memory_account::{MemoryAccount, MemoryCharge, MemorySample, MemoryShare};
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
+pub use proportional_semaphore::ProportionalSemaphore;
 pub use quota::{QuotaAwareDisk, QuotaProbe};
 pub use rate_limiter::RateLimiter;
 pub use reclaimer::Reclaimer;

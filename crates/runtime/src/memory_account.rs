@@ -29,7 +29,18 @@ const MAX_SHORTAGE_BYTES: u64 = 512 << 20;
 /// The next measurement precedes the time at which this allocation rate would cause a shortage.
 const MAX_ALLOCATED_BYTES_PER_MS: u64 = 2 << 20;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One measurement of the memory of the process.
+#[derive(Clone, Copy, Debug)]
+pub struct MemorySample {
+    /// How much more the process can allocate, on its machine and within its cgroups.
+    pub available_bytes: u64,
+    /// The lowest limit of its cgroups, or `u64::MAX`.
+    pub limit_bytes: u64,
+    /// The growth of its anonymous memory since its start.
+    pub allocated_bytes: u64,
+}
 
 /// A use of memory that has its own guaranteed size. The shares add up to the total.
 #[derive(Clone, Copy, Debug)]
@@ -96,8 +107,11 @@ const _: () = {
 
 pub struct MemoryAccount {
     platform: Arc<dyn Platform>,
-    /// The most memory that has been available, which is usually that at the start.
+    /// The most memory that has been available under `limit_bytes`, which is usually that at the start.
+    /// No budget may store a size that it has derived from this.
     total_bytes: AtomicU64,
+    /// Of the latest `MemorySample`.
+    limit_bytes: AtomicU64,
     point_bytes: AtomicU64,
     borrowed_bytes: AtomicU64,
     start_time: Instant,
@@ -124,6 +138,7 @@ impl MemoryAccount {
         Self {
             platform,
             total_bytes: AtomicU64::new(0),
+            limit_bytes: AtomicU64::new(u64::MAX),
             point_bytes: AtomicU64::new(0),
             borrowed_bytes: AtomicU64::new(0),
             start_time: Instant::now(),
@@ -132,18 +147,33 @@ impl MemoryAccount {
         }
     }
 
+    /// Also adapts the total to a changed limit, as after the resize of a container.
     pub(crate) fn measure_available_bytes(&self) -> u64 {
-        let available_bytes = self.platform.get_available_memory_bytes();
-        self.total_bytes.fetch_max(available_bytes, Relaxed);
-        available_bytes
+        let sample = self.platform.measure_memory();
+        let is_resized = self.limit_bytes.swap(sample.limit_bytes, Relaxed) != sample.limit_bytes;
+        let compute_total = |total_bytes: u64| {
+            let total_bytes = match is_resized {
+                true => sample.available_bytes + sample.allocated_bytes,
+                false => total_bytes.max(sample.available_bytes),
+            };
+            Some(total_bytes.min(sample.limit_bytes))
+        };
+        let _ = self
+            .total_bytes
+            .fetch_update(Relaxed, Relaxed, compute_total);
+        sample.available_bytes
+    }
+
+    /// Returns the memory that the shares divide.
+    pub fn get_total_bytes(&self) -> u64 {
+        if self.total_bytes.load(Relaxed) == 0 {
+            self.measure_available_bytes();
+        }
+        self.total_bytes.load(Relaxed)
     }
 
     fn convert_to_bytes(&self, part_count: u64) -> u64 {
-        let total_bytes = match self.total_bytes.load(Relaxed) {
-            0 => self.measure_available_bytes(),
-            total_bytes => total_bytes,
-        };
-        total_bytes * part_count / PART_COUNT
+        self.get_total_bytes() * part_count / PART_COUNT
     }
 
     /// Returns the available memory above a shortage.
@@ -160,14 +190,21 @@ impl MemoryAccount {
         if self.get_point_bytes() <= self.get_point_limit_bytes() / 2 {
             return false;
         }
-        let now = self.start_time.elapsed();
-        if now.as_millis() as u64 >= self.next_sample_time_ms.load(Relaxed) {
-            let delay =
-                Duration::from_millis(self.measure_spare_bytes() / MAX_ALLOCATED_BYTES_PER_MS);
-            let next_time = now + delay.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
-            (self.next_sample_time_ms).store(next_time.as_millis() as u64, Relaxed);
-        }
+        self.sample_when_due();
         self.has_shortage.load(Relaxed)
+    }
+
+    /// Measures the memory if the latest sample is outdated. Returns the time until the next one.
+    pub(crate) fn sample_when_due(&self) -> Duration {
+        let now = self.start_time.elapsed();
+        let next_time = Duration::from_millis(self.next_sample_time_ms.load(Relaxed));
+        if now < next_time {
+            return next_time - now;
+        }
+        let delay = Duration::from_millis(self.measure_spare_bytes() / MAX_ALLOCATED_BYTES_PER_MS)
+            .clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+        (self.next_sample_time_ms).store((now + delay).as_millis() as u64, Relaxed);
+        delay
     }
 
     /// Returns the size that `share` has now, without borrowing.
@@ -190,7 +227,8 @@ impl MemoryAccount {
                 let point_bytes = self
                     .get_point_bytes()
                     .min(self.convert_to_bytes(MAX_REPLICA_PART_COUNT));
-                share_bytes - point_bytes * share.get_part_count() / FLEXIBLE_PART_COUNT
+                share_bytes
+                    .saturating_sub(point_bytes * share.get_part_count() / FLEXIBLE_PART_COUNT)
             }
             _ => share_bytes,
         }

@@ -13,9 +13,9 @@ use futures::future::BoxFuture;
 use liveshard_model::ClusterVersion;
 
 use crate::{
-    BulkIo, Disk, Failpoints, MemoryAccount, Network, Reclaimer, RequestScope, SpaceBudget, Stage,
-    StageTimer, StageTimings, Task, TaskHandle, VolatileFile, memory_budget::MemoryBudget,
-    task::run_job,
+    BulkIo, Disk, Failpoints, MemoryAccount, MemorySample, Network, Reclaimer, RequestScope,
+    SpaceBudget, Stage, StageTimer, StageTimings, Task, TaskHandle, VolatileFile,
+    memory_budget::MemoryBudget, task::run_job,
 };
 
 /// The longest step of a log entry that runs on an executor thread.
@@ -60,7 +60,7 @@ pub trait Platform: Send + Sync {
     fn get_thread_count(&self, pool: Pool) -> usize;
     fn generate_random_u64(&self) -> u64;
     fn get_unix_time(&self) -> Duration;
-    fn get_available_memory_bytes(&self) -> u64;
+    fn measure_memory(&self) -> MemorySample;
     fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>>;
     fn stop_node(&self, reason: &str) -> !;
 }

@@ -10,12 +10,9 @@ use std::{
     time::Duration,
 };
 
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::timeout,
-};
+use tokio::{sync::SemaphorePermit, time::timeout};
 
-use crate::{MemoryAccount, MemoryCharge, MemoryShare};
+use crate::{MemoryAccount, MemoryCharge, MemoryShare, ProportionalSemaphore};
 
 /// Reservations are rounded down to this unit, so small work never waits behind large work.
 const UNIT_BYTES: u64 = 16 << 10;
@@ -41,40 +38,36 @@ pub struct WorkingReservation<'a> {
     _borrowed_memory: Option<MemoryCharge>,
 }
 
+/// `numerator / denominator` of the present size of `share`.
 struct Units {
-    semaphore: Semaphore,
-    unit_count: u32,
+    account: Arc<MemoryAccount>,
+    get_share_bytes: fn(&MemoryAccount, MemoryShare) -> u64,
+    share: MemoryShare,
+    numerator: u64,
+    denominator: u64,
+    semaphore: ProportionalSemaphore,
 }
 
 impl Units {
-    fn new(byte_count: u64) -> Self {
-        let unit_count = (byte_count / UNIT_BYTES).clamp(1, u32::MAX.into()) as u32;
-        Self {
-            semaphore: Semaphore::new(unit_count as usize),
-            unit_count,
-        }
+    fn get_unit_count(&self) -> u64 {
+        let share_bytes = (self.get_share_bytes)(&self.account, self.share);
+        (share_bytes * self.numerator / self.denominator / UNIT_BYTES).max(1)
     }
 
     fn compute_excess_bytes(&self, byte_count: u64) -> u64 {
-        (byte_count / UNIT_BYTES).saturating_sub(self.unit_count.into()) * UNIT_BYTES
-    }
-
-    fn count_units(&self, byte_count: u64) -> u32 {
-        (byte_count / UNIT_BYTES).min(self.unit_count.into()) as u32
+        (byte_count / UNIT_BYTES).saturating_sub(self.get_unit_count()) * UNIT_BYTES
     }
 
     fn try_acquire_bytes(&self, byte_count: u64) -> Option<SemaphorePermit<'_>> {
-        self.semaphore
-            .try_acquire_many(self.count_units(byte_count))
-            .ok()
+        (self.semaphore).try_acquire_amount(byte_count / UNIT_BYTES, self.get_unit_count())
     }
 
     async fn acquire_bytes(&self, byte_count: u64) -> SemaphorePermit<'_> {
-        let result = self
+        let unit_count = self.get_unit_count();
+        (self
             .semaphore
-            .acquire_many(self.count_units(byte_count))
-            .await;
-        result.expect("the semaphore is never closed")
+            .acquire_amount(byte_count / UNIT_BYTES, unit_count))
+        .await
     }
 }
 
@@ -90,11 +83,18 @@ impl WorkingMemory {
         numerator: u64,
         denominator: u64,
     ) -> Self {
-        let create_units = |share_bytes| Units::new(share_bytes * numerator / denominator);
+        let create_units = |get_share_bytes| Units {
+            account: account.clone(),
+            get_share_bytes,
+            share,
+            numerator,
+            denominator,
+            semaphore: ProportionalSemaphore::default(),
+        };
         Self {
             account: account.clone(),
-            max_units: create_units(account.get_max_share_bytes(share)),
-            guaranteed_units: create_units(account.get_share_bytes(share)),
+            max_units: create_units(MemoryAccount::get_max_share_bytes),
+            guaranteed_units: create_units(MemoryAccount::get_share_bytes),
             grant_count: AtomicU64::new(0),
         }
     }

@@ -55,6 +55,8 @@ pub struct SpaceClaim(Arc<()>);
 impl StorageContext {
     /// Loads the codebooks in `codebooks/`.
     pub async fn open(runtime: Runtime, options: StorageOptions) -> Result<Arc<Self>> {
+        // The account's total must be measured before any replica has taken memory.
+        runtime.get_available_memory_bytes();
         let account = runtime.get_memory_account();
         let create_step_memory = |ninth_count| {
             WorkingMemory::from_fraction(account, MemoryShare::WriteSteps, ninth_count, 9)

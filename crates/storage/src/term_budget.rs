@@ -4,13 +4,14 @@
 use std::{sync::Arc, time::Duration};
 
 use liveshard_runtime::Runtime;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 /// The peak memory of a term that no other row has, while it is encoded, inserted or saved.
 const TERM_BYTES: u64 = 96;
 /// So few terms take about as much memory as the rest of their point.
 const MAX_UNRESERVED_TERM_COUNT: usize = 32;
+/// New terms leave 3/8 of the memory, up to this, to requests, memtables and other temporary uses.
 const MAX_HEADROOM_BYTES: u64 = 2 << 30;
 /// The available memory is read again after this time, or after reservations of this size.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -18,8 +19,6 @@ const MAX_UNSAMPLED_BYTES: u64 = 8 << 20;
 
 pub(crate) struct TermBudget {
     runtime: Runtime,
-    /// The available memory that new terms leave to requests, memtables and other temporary uses.
-    headroom_bytes: u64,
     usage: Mutex<Usage>,
 }
 
@@ -27,6 +26,8 @@ pub(crate) struct TermBudget {
 struct Usage {
     /// The sum of all `TermReservation`s, whose memory may not be allocated yet.
     reserved_bytes: u64,
+    /// The growth of all reservations since the start.
+    granted_bytes: u64,
     sample_time: Option<Instant>,
     /// The available memory at `sample_time`, without the `reserved_bytes` of that time.
     sampled_bytes: u64,
@@ -44,7 +45,6 @@ pub(crate) struct TermReservation {
 impl TermBudget {
     pub fn new(runtime: Runtime) -> Self {
         Self {
-            headroom_bytes: MAX_HEADROOM_BYTES.min(runtime.get_available_memory_bytes() / 8 * 3),
             usage: Mutex::default(),
             runtime,
         }
@@ -93,13 +93,19 @@ impl TermReservation {
         if !can_grow || byte_count <= MAX_UNRESERVED_TERM_COUNT as u64 * TERM_BYTES {
             return can_grow;
         }
-        let headroom_bytes = self.budget.headroom_bytes >> u32::from(self.is_load);
+        let headroom_bytes =
+            MAX_HEADROOM_BYTES.min(account.get_total_bytes() / 8 * 3) >> u32::from(self.is_load);
         let mut usage = self.budget.usage.lock();
         if usage.unsampled_bytes + added_bytes > MAX_UNSAMPLED_BYTES
             || (usage.sample_time).is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL)
         {
-            let available_bytes = runtime.get_available_memory_bytes();
-            usage.sampled_bytes = available_bytes.saturating_sub(usage.reserved_bytes);
+            // A foreground thread must not wait for a low-priority one that reads procfs. Terms that
+            // are inserted meanwhile may be missing in the measurement, so they count as reserved.
+            let (reserved_bytes, granted_bytes) = (usage.reserved_bytes, usage.granted_bytes);
+            let available_bytes =
+                MutexGuard::unlocked(&mut usage, || runtime.get_available_memory_bytes());
+            let reserved_bytes = reserved_bytes + (usage.granted_bytes - granted_bytes);
+            usage.sampled_bytes = available_bytes.saturating_sub(reserved_bytes);
             (usage.sample_time, usage.unsampled_bytes) = (Some(Instant::now()), 0);
         }
         if usage.unsampled_bytes + added_bytes + headroom_bytes > usage.sampled_bytes {
@@ -107,6 +113,7 @@ impl TermReservation {
         }
         usage.unsampled_bytes += added_bytes;
         usage.reserved_bytes += added_bytes;
+        usage.granted_bytes += added_bytes;
         self.byte_count += added_bytes;
         true
     }

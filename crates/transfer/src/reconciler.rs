@@ -75,7 +75,10 @@ impl Reconciler {
             child_permit: Semaphore::new(1),
             peer_permits: DownloadPermits::new(&runtime),
             backup_store_permits: DownloadPermits::new(&runtime),
-            write_limits: WriteLimits::new(runtime.get_available_memory_bytes()),
+            write_limits: WriteLimits::new({
+                let account = runtime.get_memory_account().clone();
+                move || account.get_total_bytes()
+            }),
         });
         start_server(&context);
         start_write_limits(&context);

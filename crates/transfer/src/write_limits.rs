@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
 use liveshard_model::{CollectionId, Error, GlobalShardId, ReplicaCondition, Result};
-use liveshard_runtime::RateLimiter;
+use liveshard_runtime::{ProportionalSemaphore, RateLimiter};
 use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::{Semaphore, SemaphorePermit},
+    sync::SemaphorePermit,
     time::{Instant, sleep, timeout},
 };
 
@@ -56,27 +56,34 @@ struct ActiveLimit {
 /// The limits of all shards of the cluster.
 pub struct WriteLimits {
     limits: ArcSwap<BTreeMap<GlobalShardId, ActiveLimit>>,
-    max_delayed_bytes: usize,
-    /// One permit per byte of a delayed command.
-    delay_permits: Semaphore,
-    max_waiting_bytes: usize,
-    /// One permit per reserved byte of a request to a limited shard.
-    request_permits: Semaphore,
+    get_memory_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// For the bytes of delayed commands.
+    delay_permits: ProportionalSemaphore,
+    /// For the reserved bytes of requests to limited shards.
+    request_permits: ProportionalSemaphore,
 }
 
 impl WriteLimits {
-    pub(crate) fn new(available_memory_bytes: u64) -> Self {
-        let max_delayed_bytes = (available_memory_bytes as usize / MEMORY_BYTES_PER_DELAYED_BYTE)
-            .clamp(MIN_DELAYED_WRITE_BYTES, MAX_DELAYED_BYTES);
-        let max_waiting_bytes = (available_memory_bytes as usize / MEMORY_BYTES_PER_WAITING_BYTE)
-            .clamp(MIN_DELAYED_WRITE_BYTES, MAX_WAITING_BYTES);
+    pub(crate) fn new(get_memory_bytes: impl Fn() -> u64 + Send + Sync + 'static) -> Self {
         Self {
-            max_waiting_bytes,
-            request_permits: Semaphore::new(max_waiting_bytes),
             limits: ArcSwap::default(),
-            max_delayed_bytes,
-            delay_permits: Semaphore::new(max_delayed_bytes),
+            get_memory_bytes: Box::new(get_memory_bytes),
+            delay_permits: ProportionalSemaphore::default(),
+            request_permits: ProportionalSemaphore::default(),
         }
+    }
+
+    /// `permits` stand for `1 / memory_divisor` of the node's memory, up to `max_bytes`.
+    fn try_acquire_bytes<'a>(
+        &self,
+        permits: &'a ProportionalSemaphore,
+        byte_count: usize,
+        memory_divisor: usize,
+        max_bytes: usize,
+    ) -> Option<SemaphorePermit<'a>> {
+        let capacity_bytes = max_bytes.min((self.get_memory_bytes)() as usize / memory_divisor);
+        let byte_count = byte_count.max(MIN_DELAYED_WRITE_BYTES);
+        permits.try_acquire_amount(byte_count as u64, capacity_bytes as u64)
     }
 
     pub fn is_collection_limited(&self, collection_id: CollectionId) -> bool {
@@ -104,9 +111,13 @@ impl WriteLimits {
         else {
             return Ok(None);
         };
-        let permit_count = byte_count.clamp(MIN_DELAYED_WRITE_BYTES, self.max_waiting_bytes) as u32;
-        let permit = self.request_permits.try_acquire_many(permit_count);
-        permit.map(Some).map_err(|_| {
+        let permit = self.try_acquire_bytes(
+            &self.request_permits,
+            byte_count,
+            MEMORY_BYTES_PER_WAITING_BYTE,
+            MAX_WAITING_BYTES,
+        );
+        permit.map(Some).ok_or_else(|| {
             Error::Overloaded(format!(
                 "The writes to shard {} outpace the copy of one of its replicas. Retry later, or raise the transfer throttle",
                 shard_key.shard_id
@@ -120,8 +131,12 @@ impl WriteLimits {
         let Some(limit) = self.limits.load().get(&global_shard_id).cloned() else {
             return true;
         };
-        let permit_count = byte_count.clamp(MIN_DELAYED_WRITE_BYTES, self.max_delayed_bytes) as u32;
-        let Ok(_permits) = self.delay_permits.try_acquire_many(permit_count) else {
+        let Some(_permit) = self.try_acquire_bytes(
+            &self.delay_permits,
+            byte_count,
+            MEMORY_BYTES_PER_DELAYED_BYTE,
+            MAX_DELAYED_BYTES,
+        ) else {
             return false;
         };
         let _ = timeout(limit.max_delay, limit.limiter.acquire_bytes(byte_count)).await;
@@ -255,7 +270,7 @@ mod tests {
             bytes_per_second: 1,
             max_delay: Duration::from_secs(3600),
         };
-        let limits = WriteLimits::new(8 << 30);
+        let limits = WriteLimits::new(|| 8 << 30);
         limits.renew_limit(LimitWrites(global_shard_id, limit));
         limits.delay_write(global_shard_id, 1000).await;
         for (byte_count, delayed_count) in [(1 << 20, 64), (100, 1024)] {

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use liveshard_runtime::{Executor, Failpoints, Platform, Pool, Runtime, TaskHandle, VolatileFile};
+use liveshard_runtime::{
+    Executor, Failpoints, MemorySample, Platform, Pool, Runtime, TaskHandle, VolatileFile,
+};
 use parking_lot::Mutex;
 
 use crate::{
@@ -40,6 +42,7 @@ struct Machine {
     stop_reason: Mutex<Option<String>>,
     clock_offset_ms: Mutex<i64>,
     available_memory_bytes: Mutex<u64>,
+    memory_limit_bytes: Mutex<u64>,
     volatile_files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
 }
 
@@ -60,6 +63,7 @@ impl SimulatedNode {
             stop_reason: Mutex::default(),
             clock_offset_ms: Mutex::default(),
             available_memory_bytes: Mutex::new(DEFAULT_MEMORY_BYTES),
+            memory_limit_bytes: Mutex::new(u64::MAX),
             volatile_files: Mutex::default(),
         });
         Self {
@@ -176,6 +180,12 @@ impl SimulatedNode {
         *self.machine.available_memory_bytes.lock() = byte_count;
     }
 
+    /// Resizes the node's container, which the running process notices at once.
+    pub fn set_memory_limit_bytes(&self, byte_count: u64) {
+        *self.machine.memory_limit_bytes.lock() = byte_count;
+        self.get_runtime().get_available_memory_bytes();
+    }
+
     /// Skews [`Runtime::get_unix_time`] on this machine.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         *self.machine.clock_offset_ms.lock() = offset_ms;
@@ -236,8 +246,13 @@ impl Platform for SimulatedPlatform {
         )
     }
 
-    fn get_available_memory_bytes(&self) -> u64 {
-        *self.machine.available_memory_bytes.lock()
+    fn measure_memory(&self) -> MemorySample {
+        let limit_bytes = *self.machine.memory_limit_bytes.lock();
+        MemorySample {
+            available_bytes: limit_bytes.min(*self.machine.available_memory_bytes.lock()),
+            limit_bytes,
+            allocated_bytes: 0,
+        }
     }
 
     fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::poll_fn,
+    ops::Range,
     pin::pin,
     sync::{
         Arc,
@@ -34,9 +35,8 @@ const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub(super) struct AnonymousClients {
     connections: Mutex<Connections>,
     account: Arc<MemoryAccount>,
-    /// Of the connections that have sent data. Further ones borrow their memory.
-    guaranteed_connection_count: usize,
-    max_connection_count: usize,
+    /// Returns the numbers of connections that have sent data, at which a further one borrows its memory.
+    get_borrowing_range: fn(&MemoryAccount) -> Range<usize>,
     /// Lets one connection at a time poll for capacity.
     activation_permit: Semaphore,
     proxied_request_permits: Arc<Semaphore>,
@@ -101,19 +101,18 @@ impl Connections {
 
 impl AnonymousClients {
     pub fn new(runtime: &Runtime) -> Arc<Self> {
-        let (account, share) = (
-            runtime.get_memory_account(),
-            MemoryShare::AnonymousConnections,
-        );
-        let count_connections = |byte_count| {
-            PROTECTED_CONNECTION_COUNT.max((byte_count / CONNECTION_MEMORY_BYTES) as usize)
-        };
         let thread_count = runtime.get_thread_count(Pool::Query).div_ceil(4);
         Arc::new(Self {
             connections: Mutex::default(),
-            account: account.clone(),
-            guaranteed_connection_count: count_connections(account.get_share_bytes(share)),
-            max_connection_count: count_connections(account.get_max_share_bytes(share)),
+            account: runtime.get_memory_account().clone(),
+            get_borrowing_range: |account| {
+                let share = MemoryShare::AnonymousConnections;
+                let count_connections = |byte_count| {
+                    PROTECTED_CONNECTION_COUNT.max((byte_count / CONNECTION_MEMORY_BYTES) as usize)
+                };
+                count_connections(account.get_share_bytes(share))
+                    ..count_connections(account.get_max_share_bytes(share))
+            },
             activation_permit: Semaphore::new(1),
             proxied_request_permits: Arc::new(Semaphore::new(MAX_ANONYMOUS_REQUEST_COUNT)),
             poll_permits: Arc::new(Semaphore::new(thread_count)),
@@ -140,11 +139,12 @@ impl AnonymousClients {
     fn try_activate_connection(&self, id: u64) -> bool {
         let mut connections = self.connections.lock();
         let active_count = connections.activations.len();
-        let mut borrowed_memory = (self.guaranteed_connection_count..self.max_connection_count)
+        let borrowing_range = (self.get_borrowing_range)(&self.account);
+        let mut borrowed_memory = borrowing_range
             .contains(&active_count)
             .then(|| self.account.try_borrow_bytes(CONNECTION_MEMORY_BYTES))
             .flatten();
-        if active_count >= self.guaranteed_connection_count
+        if active_count >= borrowing_range.start
             && borrowed_memory.is_none()
             && let Some(&(time, oldest_id)) = connections.activations.first()
         {
@@ -284,11 +284,7 @@ mod tests {
     async fn young_connections_are_not_closed_at_the_memory_limit() {
         let directory = tempfile::tempdir().unwrap();
         let mut clients = AnonymousClients::new(&Runtime::from_host(directory.path()).unwrap());
-        let limits = Arc::get_mut(&mut clients).unwrap();
-        (
-            limits.guaranteed_connection_count,
-            limits.max_connection_count,
-        ) = (300, 300);
+        Arc::get_mut(&mut clients).unwrap().get_borrowing_range = |_| 300..300;
         let start_time = Instant::now();
         let connections =
             Vec::from_iter((0..301).map(|_| clients.register_connection(true, false)));

@@ -1,9 +1,9 @@
 //! The memory that the process can still allocate.
 
 use std::{
-    fs,
+    fs, io,
     path::Path,
-    sync::{LazyLock, OnceLock},
+    sync::{Arc, LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -11,6 +11,11 @@ use procfs::{
     Current, Meminfo, ProcessCGroup,
     process::{MountInfo, Process},
 };
+
+use super::thread_pool::{ThreadPriority, spawn_thread};
+use crate::{MemoryAccount, MemorySample};
+
+static INITIAL_ANONYMOUS_BYTES: OnceLock<u64> = OnceLock::new();
 
 static CGROUP_MOUNTS: LazyLock<Vec<MountInfo>> = LazyLock::new(|| {
     let mounts = Process::myself().and_then(|process| process.mountinfo());
@@ -20,6 +25,8 @@ static CGROUP_MOUNTS: LazyLock<Vec<MountInfo>> = LazyLock::new(|| {
         .collect()
 });
 
+/// Version 1 shows the absence of a limit as a number above this.
+const MIN_UNLIMITED_BYTES: u64 = 1 << 62;
 /// A shorter job cannot have filled much memory.
 const MIN_PURGED_JOB_DURATION: Duration = Duration::from_millis(50);
 /// More than all arenas keep of the largest parsed payloads.
@@ -39,22 +46,45 @@ pub(super) fn run_and_release_memory(job: impl FnOnce()) {
     job();
     if start_time.elapsed() >= MIN_PURGED_JOB_DURATION
         && let Some(purge) = ALLOCATOR_PURGE.get()
-        && read_available_memory_bytes() < PURGE_THRESHOLD_BYTES
+        && read_memory_sample().available_bytes < PURGE_THRESHOLD_BYTES
     {
         purge();
     }
 }
 
-/// Returns 0 if `/proc` cannot be read.
-pub(super) fn read_available_memory_bytes() -> u64 {
+/// Measures the memory until `account` is dropped, so that its shares follow a changed limit.
+pub(super) fn start_memory_monitor(account: &Arc<MemoryAccount>) -> io::Result<()> {
+    let account = Arc::downgrade(account);
+    spawn_thread("memory-monitor", move || {
+        ThreadPriority::Responsive.apply_to_current_thread();
+        while let Some(delay) = account.upgrade().map(|account| account.sample_when_due()) {
+            std::thread::sleep(delay);
+        }
+    })
+}
+
+/// No memory is available if `/proc` cannot be read.
+pub(super) fn read_memory_sample() -> MemorySample {
     let machine_bytes = Meminfo::current().ok().and_then(|info| info.mem_available);
     let statistics = fs::read_to_string("/proc/spl/kstat/zfs/arcstats").unwrap_or_default();
     let machine_bytes = machine_bytes.map(|bytes| bytes + compute_evictable_arc_bytes(&statistics));
-    let cgroups = Process::myself().and_then(|process| process.cgroups());
-    let cgroup_bytes = cgroups.into_iter().flatten().flat_map(|cgroup| {
-        (CGROUP_MOUNTS.iter()).filter_map(move |mount| read_cgroup_headroom(mount, &cgroup))
-    });
-    cgroup_bytes.fold(machine_bytes.unwrap_or(0), u64::min)
+    let process = Process::myself().ok();
+    let pages = process.as_ref().and_then(|process| process.statm().ok());
+    let page_count = pages.map_or(0, |pages| pages.resident.saturating_sub(pages.shared));
+    let anonymous_bytes = page_count * procfs::page_size();
+    let initial_bytes = *INITIAL_ANONYMOUS_BYTES.get_or_init(|| anonymous_bytes);
+    let mut sample = MemorySample {
+        available_bytes: machine_bytes.unwrap_or(0),
+        limit_bytes: u64::MAX,
+        allocated_bytes: anonymous_bytes.saturating_sub(initial_bytes),
+    };
+    let cgroups = process.and_then(|process| process.cgroups().ok());
+    for cgroup in cgroups.into_iter().flatten() {
+        for mount in &*CGROUP_MOUNTS {
+            apply_cgroup_limits(mount, &cgroup, &mut sample);
+        }
+    }
+    sample
 }
 
 /// ZFS shrinks its cache under memory pressure, but `MemAvailable` does not count it.
@@ -75,9 +105,9 @@ fn compute_evictable_arc_bytes(statistics: &str) -> u64 {
     }
 }
 
-/// Returns the least difference between a limit and the anonymous memory, over `cgroup` and its
-/// ancestors in `mount`. A container may have mounted only a subtree of the hierarchy.
-fn read_cgroup_headroom(mount: &MountInfo, cgroup: &ProcessCGroup) -> Option<u64> {
+/// Lowers `sample` to the limit and the headroom of `cgroup` and its ancestors in `mount`. A container
+/// may have mounted only a subtree of the hierarchy.
+fn apply_cgroup_limits(mount: &MountInfo, cgroup: &ProcessCGroup, sample: &mut MemorySample) {
     let (limit_file_names, statistic): (&[_], _) = match mount.fs_type.as_str() {
         "cgroup2" if cgroup.hierarchy == 0 => (&["memory.max", "memory.high"], "anon "),
         "cgroup"
@@ -86,23 +116,23 @@ fn read_cgroup_headroom(mount: &MountInfo, cgroup: &ProcessCGroup) -> Option<u64
         {
             (&["memory.limit_in_bytes"], "total_rss ")
         }
-        _ => return None,
+        _ => return,
     };
     let path = Path::new(&cgroup.pathname).strip_prefix(&mount.root);
-    let headrooms = path
-        .unwrap_or(Path::new(""))
-        .ancestors()
-        .filter_map(|ancestor| {
-            let directory = mount.mount_point.join(ancestor);
-            let read_file = |name| fs::read_to_string(directory.join(name)).unwrap_or_default();
-            let limit_bytes: u64 = (limit_file_names.iter())
-                .filter_map(|&name| read_file(name).trim().parse().ok())
-                .min()?;
-            let anonymous_bytes = (read_file("memory.stat").lines())
-                .find_map(|line| line.strip_prefix(statistic)?.parse().ok());
-            Some(limit_bytes.saturating_sub(anonymous_bytes.unwrap_or(0)))
-        });
-    headrooms.min()
+    for ancestor in path.unwrap_or(Path::new("")).ancestors() {
+        let directory = mount.mount_point.join(ancestor);
+        let read_file = |name| fs::read_to_string(directory.join(name)).unwrap_or_default();
+        let limits =
+            (limit_file_names.iter()).filter_map(|&name| read_file(name).trim().parse().ok());
+        let Some(limit_bytes) = limits.min().filter(|&bytes| bytes < MIN_UNLIMITED_BYTES) else {
+            continue;
+        };
+        let anonymous_bytes = (read_file("memory.stat").lines())
+            .find_map(|line| line.strip_prefix(statistic)?.parse().ok());
+        let headroom_bytes = u64::saturating_sub(limit_bytes, anonymous_bytes.unwrap_or(0));
+        sample.limit_bytes = sample.limit_bytes.min(limit_bytes);
+        sample.available_bytes = sample.available_bytes.min(headroom_bytes);
+    }
 }
 
 #[cfg(test)]
@@ -128,7 +158,14 @@ mod tests {
         let mount_point = directory.path().display();
         let line = format!("2 1 0:1 {mount_root} {mount_point} rw - {file_system}");
         let cgroups = ProcessCGroups::from_buf_read(membership.as_bytes()).unwrap();
-        read_cgroup_headroom(&MountInfo::from_line(&line).unwrap(), &cgroups.0[0])
+        let mut sample = MemorySample {
+            available_bytes: u64::MAX,
+            limit_bytes: u64::MAX,
+            allocated_bytes: 0,
+        };
+        let mount = MountInfo::from_line(&line).unwrap();
+        apply_cgroup_limits(&mount, &cgroups.0[0], &mut sample);
+        (sample.limit_bytes < u64::MAX).then_some(sample.available_bytes)
     }
 
     #[test]

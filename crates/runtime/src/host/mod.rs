@@ -46,11 +46,13 @@ impl Runtime {
             max_read_descriptors as usize,
         )?;
         let platform = Arc::new(HostPlatform::new(core_count)?);
-        Ok(Self::new(
+        let runtime = Self::new(
             platform,
             Arc::new(QuotaAwareDisk::new(disk)),
             Arc::new(HostNetwork),
             Failpoints::default(),
-        ))
+        );
+        memory::start_memory_monitor(runtime.get_memory_account())?;
+        Ok(runtime)
     }
 }

@@ -15,11 +15,11 @@ use tokio::runtime::Handle;
 use super::{
     bulk_cpu::run_bulk_step,
     foreground::ForegroundExecutor,
-    memory::{read_available_memory_bytes, run_and_release_memory},
+    memory::{read_memory_sample, run_and_release_memory},
     shared_memory::SharedMemory,
     thread_pool::{ThreadPool, ThreadPriority},
 };
-use crate::{Executor, Platform, Pool, TaskHandle, VolatileFile, task::Job};
+use crate::{Executor, MemorySample, Platform, Pool, TaskHandle, VolatileFile, task::Job};
 
 pub(super) struct HostPlatform {
     foreground_executor: Handle,
@@ -137,8 +137,8 @@ impl Platform for HostPlatform {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
-    fn get_available_memory_bytes(&self) -> u64 {
-        read_available_memory_bytes()
+    fn measure_memory(&self) -> MemorySample {
+        read_memory_sample()
     }
 
     fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {

@@ -58,7 +58,10 @@ async fn create_stores_with_memory(
 
 /// Writes four times `MEMORY_BYTES`, to 128 replicas at once. Returns whether that completed.
 async fn write_to_all_stores(node: &SimulatedNode) -> bool {
-    let stores = create_stores(node, 128, 4).await;
+    write_to_stores(&create_stores(node, 128, 4).await).await
+}
+
+async fn write_to_stores(stores: &[ReplicaStore]) -> bool {
     let write = create_merge(4, json!({"text": "x".repeat(256 << 10)}));
     let writes = stores.iter().map(async |store| {
         assert_eq!(
@@ -87,6 +90,33 @@ fn concurrent_large_writes_wait_for_flushes_within_the_memory_of_the_node() {
         (MEMORY_BYTES / 8..MEMORY_BYTES).contains(&peak_bytes),
         "{peak_bytes}"
     );
+}
+
+#[test]
+fn writes_stay_within_a_memory_limit_that_was_lowered_after_the_start() {
+    let peak_bytes = measure_peak_bytes(async |node| {
+        let _failpoint = node.get_failpoints().hold_failpoint("storage.flush");
+        let stores = create_stores_with_memory(&node, 64 << 30, 128, 4).await;
+        node.set_memory_limit_bytes(MEMORY_BYTES);
+        assert!(!write_to_stores(&stores).await);
+    });
+    assert!(
+        (MEMORY_BYTES / 8..MEMORY_BYTES).contains(&peak_bytes),
+        "{peak_bytes}"
+    );
+}
+
+#[test]
+fn limit_of_the_points_follows_the_memory_limit() {
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        node.set_available_memory_bytes(64 << 30);
+        let account = node.get_runtime().get_memory_account().clone();
+        for limit_gib in [8, 2, 4] {
+            node.set_memory_limit_bytes(limit_gib << 30);
+            assert_eq!(account.get_point_limit_bytes(), (limit_gib << 30) / 64 * 36);
+        }
+    });
 }
 
 #[test]
