@@ -174,6 +174,22 @@ def test_errors_name_their_cause(client: QdrantClient, name: str) -> None:
         client.update_collection(name, sparse_vectors_config={"terms": SPARSE_CONFIG["words"]})
 
 
+def test_mean_of_too_many_indices_is_refused(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, DENSE_CONFIG, sparse_vectors_config=SPARSE_CONFIG)
+    for point_id in range(5):
+        indices = list(range(point_id << 16, (point_id + 1) << 16))
+        vector = models.SparseVector(indices=indices, values=[1.0] * len(indices))
+        client.upsert(name, [models.PointStruct(id=point_id, vector={"terms": vector})])
+
+    def recommend_points(example_count: int) -> None:
+        examples = models.RecommendInput(positive=list(range(example_count)))
+        client.query_points(name, models.RecommendQuery(recommend=examples), using="terms")
+
+    recommend_points(4)
+    with expect_error(422, "distinct `indices`"):
+        recommend_points(5)
+
+
 def test_bm25_documents_are_ranked(client: QdrantClient, name: str) -> None:
     def build_document(text: str, **options: object) -> models.Document:
         return models.Document(text=text, model="Qdrant/bm25", options={"avg_len": 3} | options)

@@ -41,6 +41,7 @@ def upsert_values(client: QdrantClient, name: str, key: str, values: dict[int, o
         ({"stopwords": "english"}, {"the": [], "of run": [2]}),
         ({"stopwords": STOP_WORDS}, {"park": [], "park running": [0]}),
         ({"ascii_folding": True}, {"creme": [1], "brulée": [1]}),
+        ({"ascii_folding": True, "stopwords": "french"}, {"à creme": [1]}),
         ({"tokenizer": "prefix", "stopwords": "english"}, {"the": [5]}),
         ({"tokenizer": "multilingual"}, {"手机": [3], "東京": [4], "ラーメン": [4], "creme": [1]}),
     ],
@@ -127,6 +128,23 @@ def test_text_queries_have_bm25_scores(
         best_scores = sorted(scores.values(), reverse=True)[offset : offset + 20]
         assert [hit.score for hit in hits] == pytest.approx(best_scores, rel=1e-5)
         assert [scores[hit.id] for hit in hits] == pytest.approx(best_scores, rel=1e-5)
+
+
+def test_description_has_the_name_of_a_language_code(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, {})
+    stemmer = models.SnowballParams.model_construct(type="snowball", language="en")
+    stop_words = models.StopwordsSet.model_construct(languages=["de"], custom=["park"])
+    params = models.TextIndexParams.model_construct(
+        type="text", stemmer=stemmer, stopwords=stop_words
+    )
+    client.http.indexes_api.create_field_index(
+        name,
+        create_field_index=models.CreateFieldIndex.model_construct(
+            field_name="title", field_schema=params
+        ),
+    )
+    actual = client.get_collection(name).payload_schema["title"].params
+    assert (actual.stemmer, actual.stopwords.languages) == (ENGLISH_STEMMER, ["german"])
 
 
 def test_invalid_text_requests_name_their_cause(client: QdrantClient, name: str) -> None:

@@ -2,12 +2,13 @@
 //! query's and a document's vector is their BM25 score.
 //!
 //! Collections store these vectors, and clients compute them too, so the index of a token must never change.
+//! A document has the tokens of one analyzer, and a query those of all.
 
 mod options;
 
 use std::collections::BTreeMap;
 
-use liveshard_model::{Error, JsonObject, Result, Vector, limits};
+use liveshard_model::{ClusterVersion, Error, JsonObject, Result, Vector, limits};
 use murmur3_32::Murmur3;
 
 use crate::options::Options;
@@ -19,7 +20,13 @@ pub enum TextRole {
 }
 
 /// Fails with `Error::Unsupported` unless `model` names BM25.
-pub fn embed_text(model: &str, options: JsonObject, text: &str, role: TextRole) -> Result<Vector> {
+pub fn embed_text(
+    model: &str,
+    options: JsonObject,
+    text: &str,
+    role: TextRole,
+    cluster_version: ClusterVersion,
+) -> Result<Vector> {
     if !matches!(&*model.to_lowercase(), "qdrant/bm25" | "bm25") {
         return Err(Error::Unsupported(format!(
             "liveshard does not support server-side inference other than `qdrant/bm25`, got the model {model:?}"
@@ -28,11 +35,21 @@ pub fn embed_text(model: &str, options: JsonObject, text: &str, role: TextRole) 
     let options = Options::from_json(options)?;
     let params = options.to_text_params()?;
     let (mut frequencies, mut token_count) = (BTreeMap::<u32, f64>::new(), 0.0);
-    for token in params.iterate_bm25_tokens(text) {
+    let mut add_token = |token: &str| {
         let index = Murmur3::hash(0, token).cast_signed().unsigned_abs();
         *frequencies.entry(index).or_default() += 1.0;
-        limits::SPARSE_ELEMENT_COUNT.check_value(frequencies.len())?;
         token_count += 1.0;
+        limits::SPARSE_ELEMENT_COUNT.check_value(frequencies.len())
+    };
+    match role {
+        TextRole::Query => params.visit_bm25_query_tokens(text, add_token)?,
+        TextRole::Document => {
+            // The queries of release 0.4.0 have only its own tokens.
+            let latest_params =
+                (cluster_version >= ClusterVersion::V5).then(|| params.to_latest_version());
+            let params = latest_params.flatten().unwrap_or(params);
+            (params.iterate_bm25_tokens(text)).try_for_each(|token| add_token(&token))?;
+        }
     }
     let Options { k, b, avg_len, .. } = options;
     let length_factor = 1.0 - b + b * token_count / avg_len;
@@ -60,7 +77,51 @@ mod tests {
             options.as_object().unwrap().clone(),
             text,
             role,
+            ClusterVersion::LATEST,
         )
+    }
+
+    fn list_indexes(vector: Result<Vector>) -> Vec<u32> {
+        let vector = vector.unwrap();
+        let elements = vector.as_sparse().unwrap().iterate_elements();
+        elements.map(|(index, _)| index).collect()
+    }
+
+    fn hash_tokens(tokens: &str) -> Vec<u32> {
+        let verbatim = json!({"language": "none", "lowercase": false, "tokenizer": "whitespace"});
+        list_indexes(embed_with_options(verbatim, tokens, TextRole::Document))
+    }
+
+    #[test]
+    fn query_has_the_tokens_of_each_release_and_of_qdrant() {
+        let folding = json!({"ascii_folding": true, "language": "none"});
+        let arabic = json!({"tokenizer": "multilingual", "language": "none"});
+        for (options, text, expected_tokens) in [
+            (&folding, "m² qəhvə café", "m² m2 q@hv@ qahva cafe"),
+            (&arabic, "يوان", "يوان یوان"),
+        ] {
+            let query = embed_with_options(options.clone(), text, TextRole::Query);
+            assert_eq!(list_indexes(query), hash_tokens(expected_tokens), "{text}");
+        }
+        for (version, expected_token) in [(ClusterVersion::V4, "m²"), (ClusterVersion::V5, "m2")] {
+            let options = folding.as_object().unwrap().clone();
+            let document = embed_text("bm25", options, "m²", TextRole::Document, version);
+            assert_eq!(list_indexes(document), hash_tokens(expected_token));
+        }
+    }
+
+    #[test]
+    fn stop_word_with_a_diacritic_is_dropped() {
+        for (name, value) in [
+            ("ascii_folding", json!(true)),
+            ("tokenizer", json!("multilingual")),
+        ] {
+            for role in [TextRole::Document, TextRole::Query] {
+                let options = json!({"language": "german", name: value});
+                let vector = embed_with_options(options, "Hut für Kinder", role);
+                assert_eq!(list_indexes(vector), hash_tokens("hut kind"), "{name}");
+            }
+        }
     }
 
     #[test]

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::AddAssign, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterVersion, Datatype, JsonPath, MapVersion, Payload, SparseVector, TextAnalysis, Vector,
-    VectorName, limits,
+    AnalyzerVersion, ClusterVersion, Datatype, JsonPath, MapVersion, Payload, SparseVector,
+    TextAnalysis, Vector, VectorName, limits,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,6 +191,10 @@ impl FieldSchema {
 
     pub fn get_min_cluster_version(&self) -> ClusterVersion {
         match &self.field_type {
+            FieldType::Text(TextParams {
+                analysis: Some(analysis),
+                ..
+            }) if analysis.version == AnalyzerVersion::V2 => ClusterVersion::V5,
             FieldType::PrefixKeyword
             | FieldType::Text(TextParams {
                 analysis: Some(_), ..
@@ -200,9 +204,12 @@ impl FieldSchema {
     }
 
     /// Release 0.3.0 accepts `prefix` and `phrase_matching` and builds a plain index, which continues during an upgrade.
+    /// A text index gets the latest analyzer that all nodes have.
     pub fn adapt_to_version(&mut self, cluster_version: ClusterVersion) {
         if cluster_version < ClusterVersion::V4 {
             self.field_type = self.field_type.to_base_type();
+        } else if cluster_version >= ClusterVersion::V5 {
+            self.field_type = self.field_type.to_latest_analyzer();
         }
     }
 }
@@ -222,6 +229,20 @@ pub enum FieldType {
 }
 
 impl FieldType {
+    /// Whether the types differ at most in their analyzer version, and in options that change no result.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        self.to_latest_analyzer().to_base_type() == other.to_latest_analyzer().to_base_type()
+    }
+
+    fn to_latest_analyzer(&self) -> Self {
+        match self {
+            Self::Text(params) if let Some(params) = params.to_latest_version() => {
+                Self::Text(params)
+            }
+            other => other.clone(),
+        }
+    }
+
     /// Returns the type without the options that change no result.
     pub fn to_base_type(&self) -> Self {
         match self {

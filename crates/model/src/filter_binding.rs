@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem};
 
 use crate::{
     Condition, FieldSchema, FieldType, Filter, JsonPath, MatchValue, PathStep, PayloadSchema,
-    Predicate, Range, extend_nested_prefix,
+    Predicate, Range, TextMode, extend_nested_prefix,
 };
 
 impl FieldType {
@@ -62,8 +62,14 @@ impl Predicate {
             )
         };
         *self = match self {
-            Self::MatchText { params, .. } => {
+            Self::MatchText { text, params, mode } => {
                 *params = schema.and_then(FieldSchema::get_text_params);
+                // A logged filter keeps its result, so its text changes instead of its evaluation.
+                if let (TextMode::Phrase, Some(params)) = (mode, params)
+                    && let Some(phrase) = params.remove_required_stop_words(text)
+                {
+                    *text = phrase;
+                }
                 return;
             }
             Self::MatchAny(operands) if is_uuid => Self::MatchAnyUuid(normalize_operands(operands)),

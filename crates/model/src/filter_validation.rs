@@ -11,8 +11,31 @@ impl CollectionConfig {
         validate_filter(filter, 1, &mut 0)?;
         limits::FILTER_TERM_COUNT.check_value(filter.count_terms())?;
         filter.bind_predicates(&self.payload_schema);
-        Ok(())
+        check_stop_word_bytes(filter, &mut 0)
     }
+}
+
+fn check_stop_word_bytes(filter: &Filter, byte_count: &mut usize) -> Result<()> {
+    for condition in filter.iterate_conditions() {
+        match condition {
+            Condition::Field {
+                predicate:
+                    Predicate::MatchText {
+                        params: Some(params),
+                        ..
+                    },
+                ..
+            } if let Some(analysis) = &params.analysis => {
+                *byte_count += analysis.count_custom_stop_word_bytes();
+                limits::FILTER_STOP_WORD_BYTE_COUNT.check_value(*byte_count)?;
+            }
+            Condition::Nested { filter, .. } | Condition::Filter(filter) => {
+                check_stop_word_bytes(filter, byte_count)?;
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -> Result<()> {

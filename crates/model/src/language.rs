@@ -42,6 +42,8 @@ const DEFINITIONS: &[(&str, &str, Option<Algorithm>)] = &[
     ("turkish", "tr", Some(Turkish)),
 ];
 
+pub(crate) const LANGUAGE_COUNT: usize = DEFINITIONS.len();
+
 /// One list for each of `DEFINITIONS`.
 static STOP_WORDS: LazyLock<Vec<BTreeSet<&str>>> = LazyLock::new(|| {
     let lists = DEFINITIONS.iter().map(|&(name, code, _)| {
@@ -73,6 +75,10 @@ impl Language {
         })
     }
 
+    pub fn iterate_all() -> impl Iterator<Item = Self> {
+        (0..LANGUAGE_COUNT).map(Self)
+    }
+
     pub fn get_name(self) -> &'static str {
         DEFINITIONS[self.0].0
     }
@@ -81,8 +87,20 @@ impl Language {
         DEFINITIONS[self.0].2
     }
 
-    pub(crate) fn get_stop_words(self) -> &'static BTreeSet<&'static str> {
+    pub fn get_stop_words(self) -> &'static BTreeSet<&'static str> {
         &STOP_WORDS[self.0]
+    }
+
+    /// The words that Qdrant lists and NLTK does not, from `AnalyzerVersion::V2`.
+    pub(crate) fn get_added_stop_words(self) -> &'static [&'static str] {
+        match self.get_name() {
+            "catalan" => &["d"],
+            _ => &[],
+        }
+    }
+
+    pub(crate) fn get_index(self) -> usize {
+        self.0
     }
 
     fn require_resource(

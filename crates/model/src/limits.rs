@@ -43,6 +43,11 @@ pub const ADDED_VECTOR_NAME_COUNT: Limit = Limit::new(
 pub const DIMENSION: Limit = Limit::new("the vector size", 1, 65_536);
 pub const SPARSE_ELEMENT_COUNT: Limit =
     Limit::new("the number of `indices` in a sparse vector", 0, 65_536);
+pub const SPARSE_MEAN_ELEMENT_COUNT: Limit = Limit::new(
+    "the number of distinct `indices` in the examples of `average_vector`",
+    0,
+    4 * SPARSE_ELEMENT_COUNT.max,
+);
 /// Bounds the cost of `max_sim` for one point, which is quadratic.
 pub const MULTI_VECTOR_LEN: Limit =
     Limit::new("the number of vectors in a multi-vector", 1, 16_384);
@@ -175,6 +180,12 @@ pub const TEXT_QUERY_BYTE_COUNT: Limit = Limit::new("the size of a text query in
 /// Each text condition on the field has a copy of them.
 pub const STOP_WORD_BYTE_COUNT: Limit =
     Limit::new("the size of the custom stop words in bytes", 0, 16_384);
+/// Each text condition carries those of its index to the replicas.
+pub const FILTER_STOP_WORD_BYTE_COUNT: Limit = Limit::new(
+    "the size of the custom stop words of all text conditions in a filter, in bytes",
+    0,
+    16 << 20,
+);
 pub const MATCH_TEXT_BYTE_COUNT: Limit = Limit::new("the size of match.text in bytes", 0, 65_536);
 
 pub const PATH_BYTE_COUNT: Limit = Limit::new("the size of a JSON path in bytes", 0, 4_096);

@@ -1,21 +1,43 @@
 //! The optional steps from a text to its tokens. Text indexes and `qdrant/bm25` documents share them.
 //!
-//! Stored indexes, vectors and logged filters depend on the tokens, so they must never change.
+//! Stored indexes, vectors and logged filters depend on the tokens, so those of an `AnalyzerVersion`
+//! never change. See `journal/decisions/analyzer-versions.md`.
 
 use std::{
     borrow::Cow,
     collections::BTreeSet,
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, OnceLock},
 };
 
 use charabia::{Script, Segment, normalizer::NormalizerOption};
+use itertools::Itertools;
 use qdrant_rust_stemmers::Stemmer;
 use serde::{Deserialize, Serialize};
 
-use crate::{Language, Result};
+use crate::{Language, Result, language::LANGUAGE_COUNT};
 
 /// Bounds the memory of the segmenter, which is a multiple of its input.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
+
+const _: () = assert!(
+    matches!(char::UNICODE_VERSION, (17, 0, 0)),
+    "The tokens of stored indexes and logged filters are those of Unicode 17. Build with Rust 1.95"
+);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AnalyzerVersion {
+    /// Folds with `deunicode`, and compares normalized words with stop words as they are listed.
+    #[default]
+    V1,
+    /// Folds with Lucene's table, and also normalizes the stop words. Since cluster version 5.
+    V2,
+}
+
+impl AnalyzerVersion {
+    fn is_first(&self) -> bool {
+        *self == Self::V1
+    }
+}
 
 /// The options of a text index since cluster version 4. The default has no effect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,13 +48,15 @@ pub struct TextAnalysis {
     pub folds_to_ascii: bool,
     pub stemmer_language: Option<Language>,
     pub stop_word_languages: BTreeSet<Language>,
-    /// In lowercase, if the tokens are.
+    /// In lowercase, if the tokens are. From `AnalyzerVersion::V2`, normalized like them too.
     pub custom_stop_words: BTreeSet<String>,
     /// Whether the index has the frequencies and lengths that a text query needs.
     pub is_scored: bool,
     /// Whether the index has a term for each pair of adjacent tokens. Never with `Tokenizer::Prefix`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_token_pairs: bool,
+    #[serde(skip_serializing_if = "AnalyzerVersion::is_first")]
+    pub version: AnalyzerVersion,
 }
 
 impl TextAnalysis {
@@ -65,10 +89,72 @@ impl TextAnalysis {
             .sum()
     }
 
-    pub(crate) fn is_stop_word(&self, word: &str) -> bool {
-        self.custom_stop_words.contains(word)
+    /// Returns these options with the latest analyzer, or `None` if that would change no token.
+    pub(crate) fn to_latest_version(&self, lowercase: bool) -> Option<Self> {
+        let has_stop_words =
+            !self.stop_word_languages.is_empty() || !self.custom_stop_words.is_empty();
+        let has_other_tokens = self.folds_to_ascii
+            || (self.is_multilingual && has_stop_words)
             || (self.stop_word_languages.iter())
-                .any(|language| language.get_stop_words().contains(word))
+                .any(|language| !language.get_added_stop_words().is_empty());
+        if !has_other_tokens || self.version == AnalyzerVersion::V2 {
+            return None;
+        }
+        let words = self.custom_stop_words.iter().map(|word| {
+            let word = self.normalize_stop_word(word);
+            match lowercase {
+                true => word.to_lowercase(),
+                false => word,
+            }
+        });
+        Some(Self {
+            version: AnalyzerVersion::V2,
+            custom_stop_words: words.collect(),
+            ..self.clone()
+        })
+    }
+
+    /// Returns the form in which `AnalyzerVersion::V2` looks up the word.
+    fn normalize_stop_word(&self, word: &str) -> String {
+        let segmented_word = (self.is_multilingual).then(|| {
+            segment_words(word, ARABIC_SCRIPT_LANGUAGES[0])
+                .exactly_one()
+                .ok()
+        });
+        let word = segmented_word.flatten().unwrap_or(word.into());
+        match self.folds_to_ascii {
+            true => asciifolding::fold_to_ascii(&word),
+            false => word.into_owned(),
+        }
+    }
+
+    pub(crate) fn is_stop_word(&self, word: &str) -> bool {
+        let is_listed = |&language: &Language| match self.version {
+            AnalyzerVersion::V1 => language.get_stop_words().contains(word),
+            AnalyzerVersion::V2 => self.get_normalized_stop_words(language).contains(word),
+        };
+        self.custom_stop_words.contains(word) || self.stop_word_languages.iter().any(is_listed)
+    }
+
+    fn get_normalized_stop_words(&self, language: Language) -> &'static BTreeSet<String> {
+        /// By language, `is_multilingual` and `folds_to_ascii`.
+        static LISTS: [[[OnceLock<BTreeSet<String>>; 2]; 2]; LANGUAGE_COUNT] =
+            [const { [const { [const { OnceLock::new() }; 2] }; 2] }; LANGUAGE_COUNT];
+        let lists = &LISTS[language.get_index()][usize::from(self.is_multilingual)];
+        lists[usize::from(self.folds_to_ascii)].get_or_init(|| {
+            (language.get_stop_words().iter())
+                .chain(language.get_added_stop_words())
+                .map(|word| self.normalize_stop_word(word))
+                .collect()
+        })
+    }
+
+    pub(crate) fn fold_word<'a>(&self, word: Cow<'a, str>) -> Cow<'a, str> {
+        match self.version {
+            _ if !self.folds_to_ascii || word.is_ascii() => word,
+            AnalyzerVersion::V1 => fold_latin_characters(&word).into(),
+            AnalyzerVersion::V2 => asciifolding::fold_to_ascii(&word).into(),
+        }
     }
 
     pub(crate) fn stem_word<'a>(&self, word: Cow<'a, str>) -> Cow<'a, str> {
@@ -79,19 +165,31 @@ impl TextAnalysis {
     }
 }
 
+/// Each has its own words for a text in the Arabic script. A stored text has those of the first, whereas
+/// Qdrant detects the language of each text.
+pub(crate) const ARABIC_SCRIPT_LANGUAGES: [&[charabia::Language]; 3] = [
+    &[charabia::Language::Ara],
+    &[charabia::Language::Pes],
+    &[charabia::Language::Urd],
+];
+
+pub(crate) fn has_arabic_script(text: &str) -> bool {
+    (text.chars()).any(|character| Script::from(character) == Script::Arabic)
+}
+
 /// Returns the words that have a letter, in lowercase and without diacritics.
-pub(crate) fn segment_words(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
+pub(crate) fn segment_words<'a>(
+    text: &'a str,
+    arabic_script_language: &'static [charabia::Language],
+) -> impl Iterator<Item = Cow<'a, str>> {
     static NORMALIZATION: LazyLock<NormalizerOption> = LazyLock::new(|| NormalizerOption {
         lossy: true,
         ..Default::default()
     });
-    let tokens = (text.split_whitespace().flat_map(split_chunks)).flat_map(|chunk| {
+    let tokens = (text.split_whitespace().flat_map(split_chunks)).flat_map(move |chunk| {
         // A detected language would depend on the context, which a query lacks.
-        let languages = match chunk
-            .chars()
-            .any(|character| Script::from(character) == Script::Arabic)
-        {
-            true => &[charabia::Language::Ara],
+        let languages = match has_arabic_script(chunk) {
+            true => arabic_script_language,
             false => &[charabia::Language::Cmn],
         };
         chunk
@@ -110,7 +208,7 @@ fn split_chunks(mut text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// Folds only variants of Latin characters: `deunicode` would also transliterate other scripts.
-pub(crate) fn fold_to_ascii(word: &str) -> String {
+fn fold_latin_characters(word: &str) -> String {
     let mut folded = String::with_capacity(word.len());
     for character in word.chars() {
         let is_latin = matches!(

@@ -5,11 +5,11 @@ use std::{
     collections::{BTreeSet, VecDeque},
 };
 
-use itertools::Either;
+use itertools::{Either, Itertools};
 
 use crate::{
     TextMode, TextParams, Tokenizer,
-    text_analysis::{fold_to_ascii, segment_words},
+    text_analysis::{ARABIC_SCRIPT_LANGUAGES, has_arabic_script, segment_words},
 };
 
 /// A longer word is cut before a stemmer, whose time is quadratic, and in a `qdrant/bm25` document.
@@ -44,10 +44,60 @@ impl TextParams {
         tokens
     }
 
-    /// Returns the tokens of a `qdrant/bm25` document or query, in order.
+    /// Returns the tokens of a `qdrant/bm25` document, in order.
     pub fn iterate_bm25_tokens(&self, text: &str) -> impl Iterator<Item = String> {
         let words = self.iterate_words(text, Some(MAX_WORD_LENGTH), true);
         words.filter_map(|word| Some(self.find_longest_token(word)?.into_owned()))
+    }
+
+    /// Returns these parameters with the latest analyzer, or `None` if that would change no token.
+    pub fn to_latest_version(&self) -> Option<Self> {
+        let analysis = self.analysis.as_ref()?.to_latest_version(self.lowercase)?;
+        Some(Self {
+            analysis: Some(analysis.into()),
+            ..self.clone()
+        })
+    }
+
+    /// Calls `visit_token` for the tokens of a `qdrant/bm25` query, given parameters of `AnalyzerVersion::V1`.
+    /// A stored vector cannot be recomputed, so each word has its tokens of all analyzers, and those of Qdrant.
+    pub fn visit_bm25_query_tokens<E>(
+        &self,
+        text: &str,
+        mut visit_token: impl FnMut(&str) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let latest_params = self.to_latest_version();
+        let language_count = match self.is_multilingual() && has_arabic_script(text) {
+            true => ARABIC_SCRIPT_LANGUAGES.len(),
+            false => 1,
+        };
+        for language in &ARABIC_SCRIPT_LANGUAGES[..language_count] {
+            for word in self.split_words(text, language) {
+                // The stop words of the latest analyzer apply to all.
+                let words = (latest_params.iter().chain([self])).map_while(|params| {
+                    params.analyze_word(word.clone(), Some(MAX_WORD_LENGTH), true)
+                });
+                for token in words.filter_map(|word| self.find_longest_token(word)) {
+                    visit_token(&token)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `phrase` without its stop words, if `tokenize_query` would require them. A phrase
+    /// ignores them, and no document has them.
+    pub(crate) fn remove_required_stop_words(&self, phrase: &str) -> Option<String> {
+        (self.tokenizer == Tokenizer::Prefix && self.analysis.is_some()).then(|| {
+            let max_length = self.get_max_word_length();
+            (self.split_words(phrase, ARABIC_SCRIPT_LANGUAGES[0]))
+                .filter(|word| self.analyze_word(word.clone(), max_length, true).is_some())
+                .join(" ")
+        })
+    }
+
+    fn is_multilingual(&self) -> bool {
+        (self.analysis.as_ref()).is_some_and(|analysis| analysis.is_multilingual)
     }
 
     pub fn is_scored(&self) -> bool {
@@ -104,36 +154,48 @@ impl TextParams {
         (self.analysis.as_ref()?.stemmer_language).map(|_| MAX_WORD_LENGTH)
     }
 
-    /// Cuts, folds, lowercases, filters and stems each word of `text`.
     fn iterate_words<'a>(
         &self,
         text: &'a str,
         max_length: Option<usize>,
         drops_stop_words: bool,
     ) -> impl Iterator<Item = Cow<'a, str>> {
-        let analysis = self.analysis.as_deref();
-        self.split_words(text).filter_map(move |mut word| {
-            if let Some(length) = max_length.filter(|&length| word.len() > length) {
-                word = word.chars().take(length).collect();
-            }
-            if analysis.is_some_and(|analysis| analysis.folds_to_ascii) && !word.is_ascii() {
-                word = fold_to_ascii(&word).into();
-            }
-            if self.lowercase {
-                word = word.to_lowercase().into();
-            }
-            match analysis {
-                _ if word.is_empty() => None,
-                None => Some(word),
-                Some(analysis) if drops_stop_words && analysis.is_stop_word(&word) => None,
-                Some(analysis) => Some(analysis.stem_word(word)),
-            }
-        })
+        (self.split_words(text, ARABIC_SCRIPT_LANGUAGES[0]))
+            .filter_map(move |word| self.analyze_word(word, max_length, drops_stop_words))
     }
 
-    fn split_words<'a>(&self, text: &'a str) -> impl Iterator<Item = Cow<'a, str>> {
-        if (self.analysis.as_ref()).is_some_and(|analysis| analysis.is_multilingual) {
-            return Either::Left(segment_words(text));
+    /// Cuts, folds, lowercases, filters and stems `word`.
+    fn analyze_word<'a>(
+        &self,
+        mut word: Cow<'a, str>,
+        max_length: Option<usize>,
+        drops_stop_words: bool,
+    ) -> Option<Cow<'a, str>> {
+        let analysis = self.analysis.as_deref();
+        if let Some(length) = max_length.filter(|&length| word.len() > length) {
+            word = word.chars().take(length).collect();
+        }
+        if let Some(analysis) = analysis {
+            word = analysis.fold_word(word);
+        }
+        if self.lowercase {
+            word = word.to_lowercase().into();
+        }
+        match analysis {
+            _ if word.is_empty() => None,
+            None => Some(word),
+            Some(analysis) if drops_stop_words && analysis.is_stop_word(&word) => None,
+            Some(analysis) => Some(analysis.stem_word(word)),
+        }
+    }
+
+    fn split_words<'a>(
+        &self,
+        text: &'a str,
+        arabic_script_language: &'static [charabia::Language],
+    ) -> impl Iterator<Item = Cow<'a, str>> {
+        if self.is_multilingual() {
+            return Either::Left(segment_words(text, arabic_script_language));
         }
         let words = text.split(|character: char| match self.tokenizer {
             Tokenizer::Whitespace => character.is_whitespace(),

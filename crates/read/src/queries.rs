@@ -337,6 +337,15 @@ fn combine_examples(
                 });
         return Vector::from_multi(components.collect(), component_count / params.dimension);
     }
+    if params.sparse.is_some() {
+        let mut indexes = BTreeSet::new();
+        for vector in
+            (positive.iter().chain(negative)).filter_map(|input| get_vector(input).as_sparse())
+        {
+            indexes.extend(vector.iterate_elements().map(|(index, _)| index));
+            limits::SPARSE_MEAN_ELEMENT_COUNT.check_value(indexes.len())?;
+        }
+    }
     let positive_weight = if negative.is_empty() { 1.0 } else { 2.0 };
     let groups = [(positive, positive_weight), (negative, -1.0)];
     Ok(sum_weighted_vectors(groups.into_iter().flat_map(

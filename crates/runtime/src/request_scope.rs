@@ -17,7 +17,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use liveshard_model::{Error, Result};
+use liveshard_model::{ClusterVersion, Error, Result};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -391,6 +391,12 @@ pub fn release_memory(byte_count: usize) {
     if byte_count > 0 {
         let _ = CURRENT_SCOPE.try_with(|scope| scope.release_memory(byte_count));
     }
+}
+
+/// Returns the cluster version of the request's node, or the latest one outside a scope.
+pub fn get_cluster_version() -> ClusterVersion {
+    (CURRENT_SCOPE.try_with(|scope| scope.runtime.get_cluster_version()))
+        .unwrap_or(ClusterVersion::LATEST)
 }
 
 pub fn get_reserved_bytes() -> usize {

@@ -75,8 +75,7 @@ pub(crate) async fn check_indexes(
         config.validate_payload_index(key, schema)?;
         match config.payload_schema.insert(key.clone(), schema.clone()) {
             None => drop(missing_indexes.insert(key.clone(), schema.clone())),
-            Some(existing)
-                if existing.field_type.to_base_type() == schema.field_type.to_base_type() => {}
+            Some(existing) if existing.field_type.is_equivalent(&schema.field_type) => {}
             Some(existing) => {
                 return Err(Error::InvalidInput(format!(
                     "Cannot restore into {scope}: its payload index of `{key}` is {:?}, and that of \

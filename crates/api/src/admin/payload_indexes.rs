@@ -312,11 +312,32 @@ pub fn describe_index(schema: &FieldSchema, point_count: u64) -> Result<proto::P
         FieldType::Text(_) => proto::PayloadSchemaType::Text,
     };
     let has_params = schema.tuning != TuningParams::default();
+    let mut params: Option<proto::PayloadIndexParams> =
+        (has_params.then(|| decode_tuning(&schema.tuning))).transpose()?;
+    if let Some(IndexParams::TextIndexParams(params)) = params
+        .as_mut()
+        .and_then(|params| params.index_params.as_mut())
+    {
+        replace_language_codes(params);
+    }
     Ok(proto::PayloadSchemaInfo {
         data_type: data_type.into(),
-        params: has_params
-            .then(|| decode_tuning(&schema.tuning))
-            .transpose()?,
+        params,
         points: Some(point_count),
     })
+}
+
+/// Qdrant's clients parse only the names of languages.
+fn replace_language_codes(params: &mut proto::TextIndexParams) {
+    let stemmer = (params.stemmer.as_mut()).and_then(|stemmer| stemmer.stemming_params.as_mut());
+    let stemmer_language = match stemmer {
+        Some(StemmingParams::Snowball(stemmer)) => Some(&mut stemmer.language),
+        _ => None,
+    };
+    let stop_word_languages = (params.stopwords.iter_mut()).flat_map(|set| &mut set.languages);
+    for name in stop_word_languages.chain(stemmer_language) {
+        if let Ok(language) = name.parse::<Language>() {
+            *name = language.get_name().into();
+        }
+    }
 }

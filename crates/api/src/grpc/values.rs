@@ -7,7 +7,7 @@ use liveshard_model::{
     Error, JsonObject, NamedVectors, OrderValue, Payload, Point, PointId, Record, Result,
     ScoredRecord, SparseVector, Vector, estimate_json_tree_bytes,
 };
-use liveshard_runtime::request_scope::reserve_memory;
+use liveshard_runtime::request_scope::{get_cluster_version, reserve_memory};
 use prost::Message;
 use qdrant_client::qdrant::{
     self as proto, order_value, point_id::PointIdOptions, value::Kind, vector, vector_output,
@@ -92,6 +92,7 @@ pub fn decode_document(document: proto::Document, role: TextRole) -> Result<Vect
         decode_object(document.options)?,
         &document.text,
         role,
+        get_cluster_version(),
     )
 }
 

@@ -6,6 +6,7 @@ use liveshard_bm25::{TextRole, embed_text};
 use liveshard_model::{
     JsonObject, NamedVectors, QueryTarget, Vector, VectorInput, VectorName, check_member,
 };
+use liveshard_runtime::request_scope::get_cluster_version;
 use serde::{
     Deserialize, Deserializer,
     de::{
@@ -203,7 +204,7 @@ impl VectorFields {
             }
             (Some(TextField::String(text)), Some(model)) => {
                 let options = self.options.unwrap_or_default();
-                return embed_text(&model, options, &text, role)
+                return embed_text(&model, options, &text, role, get_cluster_version())
                     .map(Some)
                     .map_err(E::custom);
             }

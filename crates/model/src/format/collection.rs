@@ -1,8 +1,11 @@
 //! The stored layouts of collection parameters.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use super::define_format;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::{define_format, extensible_option::TaggedContent, tagged::decode_tagged};
 use crate::{
     CollectionConfig, Datatype, Distance, FieldSchema, FieldType, PayloadSchema, SparseParams,
     TextAnalysis, TextParams, Tokenizer, TuningParams, UpdateCollection, VectorParams,
@@ -58,6 +61,25 @@ define_format!(TextParams {
         analysis: Option<Arc<TextAnalysis>>,
     }
 });
+
+/// Each text condition stores the custom stop words of its index, whose decoded form is 16 times as
+/// large. So conditions with equal parameters share one `TextAnalysis`.
+impl TaggedContent for TextParams {
+    fn from_content(content: Bytes) -> Result<Self, rmp_serde::decode::Error> {
+        /// The next insertion removes the values that no condition uses.
+        static DECODED_VALUES: Mutex<BTreeMap<Bytes, TextParams>> = Mutex::new(BTreeMap::new());
+        if let Some(params) = DECODED_VALUES.lock().get(&content) {
+            return Ok(params.clone());
+        }
+        let params: Self = decode_tagged(&content)?;
+        let mut values = DECODED_VALUES.lock();
+        values.retain(|_, params| {
+            (params.analysis.as_ref()).is_some_and(|analysis| Arc::strong_count(analysis) > 1)
+        });
+        values.insert(content, params.clone());
+        Ok(params)
+    }
+}
 
 define_format!(UpdateCollection {
     positional {

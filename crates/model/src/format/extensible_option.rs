@@ -1,16 +1,16 @@
 //! `#[serde(with)]` for an `Option` of a struct that has tagged fields, within a positional type.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::{Tagged, has_positional_encoding};
 
 /// postcard encodes the first two variants like an `Option`.
 #[derive(Serialize, Deserialize)]
-#[serde(bound(deserialize = "T: DeserializeOwned"))]
-enum StoredOption<T> {
+enum StoredOption<T, Content> {
     None,
     Positional(T),
-    Tagged(Tagged<T>),
+    Tagged(Content),
 }
 
 pub fn serialize<T: Serialize, S: Serializer>(
@@ -25,11 +25,17 @@ pub fn serialize<T: Serialize, S: Serializer>(
     stored.serialize(serializer)
 }
 
-pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+pub fn deserialize<'de, T: Deserialize<'de> + TaggedContent, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(match StoredOption::deserialize(deserializer)? {
         StoredOption::None => None,
-        StoredOption::Positional(value) | StoredOption::Tagged(Tagged(value)) => Some(value),
+        StoredOption::Positional(value) => Some(value),
+        StoredOption::Tagged(content) => Some(T::from_content(content).map_err(D::Error::custom)?),
     })
+}
+
+/// Decodes the byte string of a [`Tagged`] value. Equal ones can share their memory.
+pub trait TaggedContent: Sized {
+    fn from_content(content: Bytes) -> Result<Self, rmp_serde::decode::Error>;
 }

@@ -23,11 +23,14 @@ impl<T: Serialize> Serialize for Tagged<T> {
 impl<'de, T: de::DeserializeOwned> Deserialize<'de> for Tagged<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let content = Bytes::deserialize(deserializer)?;
-        let mut decoder = rmp_serde::Deserializer::from_read_ref(&content).with_human_readable();
-        T::deserialize(&mut decoder)
-            .map(Self)
-            .map_err(de::Error::custom)
+        decode_tagged(&content).map(Self).map_err(de::Error::custom)
     }
+}
+
+pub(super) fn decode_tagged<T: de::DeserializeOwned>(
+    content: &[u8],
+) -> Result<T, rmp_serde::decode::Error> {
+    T::deserialize(&mut rmp_serde::Deserializer::from_read_ref(content).with_human_readable())
 }
 
 /// Inside [`Tagged`], encodes `T` with postcard unless a tagged field within it is set. Only the

@@ -109,6 +109,12 @@ fn file_has_version_2_only_if_a_tagged_field_is_set() {
     }
 }
 
+impl extensible_option::TaggedContent for ExtendedParams {
+    fn from_content(content: bytes::Bytes) -> Result<Self, rmp_serde::decode::Error> {
+        tagged::decode_tagged(&content)
+    }
+}
+
 #[test]
 fn extensible_option_is_an_option_until_a_tagged_field_is_set() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
