@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use liveshard_cluster::Cluster;
 use liveshard_model::{
-    AliasOperation, Error, FieldSchema, JsonPath, MapVersion, MigrationToken, Result,
-    UpdateCollection, check_strict_mode_support,
+    AliasOperation, ClusterVersion, Error, FieldSchema, JsonPath, MapVersion, MigrationToken,
+    Result, UpdateCollection, check_strict_mode_support,
 };
 use liveshard_routing::{resolve_current_collection, wait_for_stored_update};
-use liveshard_shard_map::{Collection, Command, MigrationCommand};
+use liveshard_shard_map::{Collection, Command, MigrationCommand, ShardMap};
 use liveshard_snapshot::find_restore_of_index;
 use liveshard_transport::Transport;
 use liveshard_write::{Proposer, fence_collection, rebind_names};
@@ -33,11 +33,15 @@ pub(crate) async fn update_collection(
     let collection = resolve_current_collection(&catalog.cluster, name)
         .await?
         .collection;
+    let has_factor = update.replication_factor.is_some();
     let command = Command::UpdateCollection {
         collection_id: collection.id,
         update,
     };
     let version = catalog.cluster.submit_command(command).await?;
+    if has_factor {
+        check_replica_counts_of_split(&catalog.cluster.load_map(), &collection)?;
+    }
     wait_for_stored_update(&catalog.transport, &catalog.cluster, version).await?;
     // The fence puts the parameters into the log archive.
     let map = catalog.cluster.load_map();
@@ -48,6 +52,25 @@ pub(crate) async fn update_collection(
     match is_archived {
         true => fence_change(catalog, collection, version, "configuration").await,
         false => Ok(()),
+    }
+}
+
+/// Below cluster version 5, the new shards of a starting split keep their own replica counts.
+fn check_replica_counts_of_split(map: &ShardMap, parent: &Collection) -> Result<()> {
+    let split = (map.find_split(parent.id))
+        .filter(|split| map.cluster_version < ClusterVersion::V5 && split.parent_id == parent.id);
+    let child = split.and_then(|split| map.collections.get(&split.child_id));
+    match child.is_some_and(|child| {
+        child
+            .shards
+            .iter()
+            .any(|shard| shard.replica_count_override.is_some())
+    }) {
+        false => Ok(()),
+        true => Err(Error::UnknownOutcome(format!(
+            "The new shards of the split of `{}` have kept their replica counts. Repeat the request after the split",
+            parent.name
+        ))),
     }
 }
 

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use liveshard_model::{
     CollectionId, Error, Result, SplitOverview, SplitPeerPlan, SplitPlan, SplitService, SplitState,
 };
-use liveshard_routing::{find_in_recent_map, require_collection};
+use liveshard_routing::{find_in_recent_map, read_current_map, require_collection};
 use liveshard_shard_map::{Planner, SplitCommand};
 
 use crate::node::Node;
@@ -37,10 +37,15 @@ impl SplitService for Node {
 
     async fn find_split(&self, name: &str) -> Result<Option<SplitOverview>> {
         let (components, _permit) = self.admit_request()?;
-        let (map, collection) = find_in_recent_map(&components.cluster, |map| {
-            Ok((map.clone(), require_collection(map, name)?.clone()))
+        let mut map = find_in_recent_map(&components.cluster, |map| {
+            require_collection(map, name).map(|_| map.clone())
         })
         .await?;
+        // Only the current map shows that no split runs.
+        if map.find_split(require_collection(&map, name)?.id).is_none() {
+            map = read_current_map(&components.cluster).await?;
+        }
+        let collection = require_collection(&map, name)?;
         if let Some(split) = map.find_split(collection.id) {
             return Ok(Some(
                 components.reconciler.describe_split(&map, split).await,

@@ -19,7 +19,8 @@ mod round_trip_weights;
 pub use cover_plan::Assignment;
 pub use local_data::{get_codebook, get_local_replica, may_be_replaced};
 pub use map_confirmation::{
-    confirm_parameters, list_unconfirmed_nodes, register_map_handlers, wait_for_stored_update,
+    confirm_parameters, list_unconfirmed_nodes, register_map_handlers, wait_for_stored_map,
+    wait_for_stored_update,
 };
 pub use map_reads::{
     MAP_READ_TIMEOUT, find_in_recent_map, read_current_map, require_recent_membership,

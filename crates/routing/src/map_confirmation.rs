@@ -81,25 +81,32 @@ pub async fn wait_for_stored_update(
     cluster: &Cluster,
     version: MapVersion,
 ) -> Result<()> {
-    let (map, request) = (cluster.load_map(), &ConfirmStoredMap(version));
+    let map = cluster.load_map();
+    let is_sufficient = |ids: &BTreeSet<NodeId>| !is_tie_after_removal(&map, ids);
+    match wait_for_stored_map(transport, &map, version, is_sufficient).await {
+        true => Ok(()),
+        false => Err(Error::UnknownOutcome(format!(
+            "The collection changed, but a majority of the peers has not stored map version {version} \
+             within {STORAGE_TIMEOUT:?}, so repeat the request"
+        ))),
+    }
+}
+
+/// Returns whether a node majority of `map` that satisfies `is_sufficient` has stored `version` in time.
+pub async fn wait_for_stored_map(
+    transport: &Transport,
+    map: &ShardMap,
+    version: MapVersion,
+    is_sufficient: impl Fn(&BTreeSet<NodeId>) -> bool,
+) -> bool {
+    let request = &ConfirmStoredMap(version);
     let confirm_storage = |node_id| async move {
         let send_request = || transport.call(node_id, request);
         let response = Backoff::for_foreground().retry_operation(send_request, |_| true);
         response.await.is_ok()
     };
-    let is_sufficient = |ids: &BTreeSet<NodeId>| !is_tie_after_removal(&map, ids);
-    match timeout(
-        STORAGE_TIMEOUT,
-        collect_majority(&map, confirm_storage, is_sufficient),
-    )
-    .await
-    {
-        Ok(true) => Ok(()),
-        _ => Err(Error::UnknownOutcome(format!(
-            "The collection changed, but a majority of the peers has not stored map version {version} \
-             within {STORAGE_TIMEOUT:?}, so repeat the request"
-        ))),
-    }
+    let confirmation = collect_majority(map, confirm_storage, is_sufficient);
+    timeout(STORAGE_TIMEOUT, confirmation).await == Ok(true)
 }
 
 /// Whether a node majority proves that `resolved` has every acknowledged update of its parameters.

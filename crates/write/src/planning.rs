@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use liveshard_codebook::encode_points;
 use liveshard_model::{
     Error, Filter, Point, PointChange, PointId, PointSelector, Projection, Result, ShardId,
-    WriteRequest, limits,
+    VectorName, WriteRequest, limits,
 };
 use liveshard_read::{ShardReader, release_memory_above, retrieve_points};
 use liveshard_routing::{CollectionResult, ResolvedCollection};
@@ -58,10 +58,24 @@ pub(crate) async fn update_plan(
     if !work.is_outdated(resolved) {
         return Ok(());
     }
+    // The earlier steps have used the removed vector, so the rest must not use its successor.
+    if let Some(name) =
+        (work.iterate_replaced_vector_names(resolved)).find(|name| uses_vector(request, name))
+    {
+        return Err(Error::InvalidInput(format!(
+            "Vector `{name}` was removed and added again during the write"
+        )));
+    }
     let initial_bytes = get_reserved_bytes();
     let (mut new_work, _) = plan_steps(coordinator, resolved, request.clone()).await?;
     let children_per_shard =
         resolved.collection.config.shard_count / work.collection.config.shard_count;
+    if children_per_shard == 0 {
+        return Err(Error::Unavailable(format!(
+            "A metadata recovery has undone the split of `{}` during the write",
+            resolved.collection.name
+        )));
+    }
     new_work.steps.retain(|shard_id, new_steps| {
         match work.steps.get(&ShardId(shard_id.0 / children_per_shard)) {
             Some(steps) => remove_applied_steps(new_steps, steps),
@@ -142,6 +156,23 @@ fn has_filter(operation: &WriteRequest) -> bool {
         WriteRequest::UpdateVectors { filter, .. } => filter.is_some(),
         WriteRequest::Change { selector, .. } => matches!(selector, PointSelector::Filter(_)),
         WriteRequest::Batch(operations) => operations.iter().any(has_filter),
+    }
+}
+
+/// Whether `operation` sets or deletes the vector `name`.
+fn uses_vector(operation: &WriteRequest, name: &VectorName) -> bool {
+    match operation {
+        WriteRequest::Upsert(points)
+        | WriteRequest::ConditionalUpsert { points, .. }
+        | WriteRequest::UpdateVectors { points, .. } => {
+            points.iter().any(|point| point.vectors.contains_key(name))
+        }
+        WriteRequest::Change { change, .. } => {
+            matches!(change, PointChange::DeleteVectors(names) if names.contains(name))
+        }
+        WriteRequest::Batch(operations) => {
+            (operations.iter()).any(|operation| uses_vector(operation, name))
+        }
     }
 }
 

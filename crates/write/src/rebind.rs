@@ -1,9 +1,11 @@
 //! Unbinds names only after no coordinator can use their former binding (G2).
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use liveshard_cluster::MAJORITY_WINDOW;
-use liveshard_model::{Error, GlobalShardId, MapVersion, Result};
-use liveshard_routing::list_unconfirmed_nodes;
+use liveshard_model::{Error, GlobalShardId, MapVersion, NodeId, Result};
+use liveshard_routing::{list_unconfirmed_nodes, wait_for_stored_map};
 use liveshard_shard_map::{Command, Shard, ShardMap};
 use tokio::time::sleep;
 
@@ -45,9 +47,10 @@ async fn fence_rebind(proposer: &Proposer, version: MapVersion, force: bool) -> 
             .collect()
     };
     let failures = join_all(fences).await.concat();
-    let Some((_, error)) = failures.first() else {
-        return Ok(());
-    };
+    if failures.is_empty() {
+        return confirm_recovered_shards(proposer, version).await;
+    }
+    let (_, error) = &failures[0];
     let (remedy, error) = if !force {
         let remedy = "Retry once it has a quorum, or add `force=true` if it is lost";
         (remedy.into(), error)
@@ -60,6 +63,30 @@ async fn fence_rebind(proposer: &Proposer, version: MapVersion, force: bool) -> 
     };
     Err(Error::Unavailable(format!(
         "No name was changed, because a shard could not record the change. {remedy}. {error}"
+    )))
+}
+
+/// A fence does not reach the replicas that `recover shard` has given up. They serve the old name
+/// while the members that have missed the recovery are a node majority of their older map.
+async fn confirm_recovered_shards(proposer: &Proposer, version: MapVersion) -> Result<()> {
+    let map = proposer.cluster.load_map();
+    let is_recovered = (map.pending_rebinds.get(&version).into_iter())
+        .flat_map(|rebind| &rebind.collection_ids)
+        .any(|&id| map.may_have_recovered_shard(id));
+    // The recovery can have ended the count of a member that the older map counts.
+    let is_sufficient = |ids: &BTreeSet<NodeId>| {
+        let counted_ids = ids.iter().filter(|&&id| map.is_node_counted(id));
+        counted_ids.count() > map.nodes.len() - ids.len()
+    };
+    if !is_recovered || wait_for_stored_map(&proposer.transport, &map, version, is_sufficient).await
+    {
+        return Ok(());
+    }
+    Err(Error::Unavailable(format!(
+        "No name was changed, because the peers {:?} have not stored the change, and may still serve the \
+         old name from the lost replicas of a recovered shard. Repair them, or stop them and run \
+         `liveshard remove ID --force`",
+        list_unconfirmed_nodes(&proposer.transport, &map).await
     )))
 }
 

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use liveshard_model::ShardId;
+use liveshard_model::{ShardId, VectorName};
 use liveshard_routing::ResolvedCollection;
 use liveshard_shard_map::Collection;
 use liveshard_storage::ShardWrite;
@@ -66,11 +66,27 @@ impl PendingWork {
         })
     }
 
+    /// The names that were removed and added again since the request was validated.
+    pub fn iterate_replaced_vector_names<'a>(
+        &'a self,
+        resolved: &'a ResolvedCollection,
+    ) -> impl Iterator<Item = &'a VectorName> {
+        (self.collection.config.vectors.keys()).filter(|name| {
+            resolved.collection.config.vectors.contains_key(*name)
+                && self.collection.find_added_version(name)
+                    != resolved.collection.find_added_version(name)
+        })
+    }
+
     /// Whether the request must be validated and planned again for `resolved`.
     pub fn is_outdated(&self, resolved: &ResolvedCollection) -> bool {
         let (config, new_config) = (&self.collection.config, &resolved.collection.config);
         self.collection.id != resolved.collection.id
             || config.vectors != new_config.vectors
+            || self
+                .iterate_replaced_vector_names(resolved)
+                .next()
+                .is_some()
             || self.has_filter && config.payload_schema != new_config.payload_schema
     }
 }

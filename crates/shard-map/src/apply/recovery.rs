@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    ClusterVersion, Error, GlobalShardId, MapVersion, NodeId, RecoveryId, Result, TransferId,
+    ClusterVersion, CollectionId, Error, GlobalShardId, MapVersion, NodeId, RecoveryId, Result,
+    TransferId,
 };
 
 use super::{
@@ -187,6 +188,18 @@ pub(super) fn remove_lost_nodes(map: &mut ShardMap, node_ids: &[NodeId]) -> Resu
         ));
     }
     Ok(())
+}
+
+impl ShardMap {
+    /// Whether `Command::RecoverShard` may have changed a shard of the collection. Cluster version 3 records none.
+    pub fn may_have_recovered_shard(&self, collection_id: CollectionId) -> bool {
+        let shards = (self.collections.get(&collection_id).into_iter())
+            .flat_map(|collection| &collection.shards);
+        self.cluster_version < ClusterVersion::V4
+            || shards
+                .into_iter()
+                .any(|shard| self.get_recovery_version(shard.key).is_some())
+    }
 }
 
 pub(super) fn recover_shard(

@@ -166,7 +166,16 @@ fn copy_parameters(map: &mut ShardMap, split: &Split) {
         &map.collections[&split.parent_id],
         &map.collections[&split.child_id],
     );
-    let updated_child = split.copy_parameters(parent, child.shards.clone());
+    let mut shards = child.shards.clone();
+    if map.cluster_version >= ClusterVersion::V5 {
+        for shard in &mut shards {
+            let count = (split.get_parent_shard(parent, shard.key.shard_id)).replica_count_override;
+            if shard.replica_count_override != count {
+                Arc::make_mut(shard).replica_count_override = count;
+            }
+        }
+    }
+    let updated_child = split.copy_parameters(parent, shards);
     if updated_child != **child {
         (map.collections).insert(split.child_id, Arc::new(updated_child));
     }

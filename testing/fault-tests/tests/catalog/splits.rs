@@ -650,3 +650,39 @@ fn snapshot_from_each_stage_restores_with_its_own_shard_count() {
         });
     }
 }
+
+#[test]
+fn replication_factor_of_a_starting_split_applies_to_its_children() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        scenario.drop_replica(&scenario.get_host(2)).await.unwrap();
+        scenario.wait_for_convergence().await;
+        let probe = start_and_hold(scenario, 2, "split.switch").await;
+        scenario.update_collection(Some(3)).await;
+        drop(probe);
+        assert_shard_count(scenario, 2).await;
+        for shard in &scenario.get_collection(COLLECTION).shards {
+            assert_eq!(shard.replicas.len(), 3, "{shard:?}");
+        }
+    });
+}
+
+#[test]
+fn isolated_node_does_not_report_a_running_split_as_ended() {
+    Layout::new(3, 1)
+        .with_options(disable_rebuilds)
+        .run_scenario(async |scenario| {
+            let [operator, isolated] = [0, 2].map(|index| scenario.get_host(index));
+            scenario.isolate_hosts([&isolated]);
+            sleep_seconds(3.0).await;
+            let request = operator
+                .run_request(async |node| node.split_collection(COLLECTION, 2, false).await);
+            request.await.unwrap();
+            assert_unavailable(
+                isolated
+                    .run_request(async |node| node.find_split(COLLECTION).await)
+                    .await,
+            );
+            scenario.end_outage().await;
+            assert_shard_count(scenario, 2).await;
+        });
+}

@@ -461,3 +461,67 @@ fn new_kinds_and_changes_need_cluster_version_4() {
         assert_eq!(params.datatype, Datatype::Float32);
     });
 }
+
+#[test]
+fn partly_applied_write_stores_nothing_under_an_equal_successor_of_its_vector() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        Workload::create_collection(&cluster, SOURCE, 2, 1).await;
+        let (mut hosts, params) = (cluster.list_hosts(), get_dense_params());
+        let [operator, delayed_host] = [0, 1].map(|index| {
+            let node_id = cluster.get_collection(SOURCE).shards[index].replicas[0].node_id;
+            hosts.retain(|host| host.get_node_id() != node_id);
+            cluster.find_host(node_id).unwrap()
+        });
+        let writer = hosts.pop().unwrap();
+        replace_name(&operator, SOURCE, params).await;
+        cluster.wait_for_convergence().await;
+        let network = simulation.get_network();
+        network.set_link_latency_ms(&writer.machine, &delayed_host.machine, 200..=200);
+        let replacement = async {
+            sleep(Duration::from_millis(100)).await;
+            writer.machine.pause_process();
+            replace_name(&operator, SOURCE, params).await;
+            writer.machine.resume_process();
+        };
+        let write = write_request(&writer, SOURCE, create_upsert(VECTOR_NAME, params, KEYS));
+        let (result, ()) = tokio::join!(write, replacement);
+        assert_error_contains(result, "was removed and added again during the write");
+        check_vectors(&cluster, SOURCE, params, 0..0).await;
+    });
+}
+
+#[test]
+fn metadata_recovery_keeps_the_vectors_of_an_acknowledged_name() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        Workload::create_collection(&cluster, SOURCE, 1, 4).await;
+        let (map, params) = (cluster.load_latest_map(), get_dense_params());
+        let is_voter = |host: &Host| map.metadata_group.find_member(host.get_node_id()).is_some();
+        let (voters, others): (Vec<_>, Vec<_>) =
+            cluster.list_hosts().into_iter().partition(is_voter);
+        let survivor = &others[0];
+        sleep(GUARANTEE_TIMEOUT).await;
+        let cache_write = survivor
+            .machine
+            .get_failpoints()
+            .hold_failpoint("cluster.cache_map");
+        let slow_cache = cluster.spawn_task(async move {
+            sleep(Duration::from_millis(300)).await;
+            drop(cache_write);
+        });
+        (change_name(&voters[0], SOURCE, VECTOR_NAME, Some(params)).await).unwrap();
+        write_vectors(survivor, SOURCE, params, KEYS).await;
+        sleep(Duration::from_millis(50)).await;
+        (cluster.list_hosts().iter()).for_each(|host| host.machine.kill_process());
+        slow_cache.await;
+        survivor.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let recovery = survivor.run_request(async |node| {
+            node.recover_metadata(true).await?;
+            node.recover_shard(SOURCE, ShardId(0), None, true).await
+        });
+        recovery.await.unwrap();
+        check_vectors(&cluster, SOURCE, params, KEYS).await;
+    });
+}

@@ -293,3 +293,22 @@ fn node_majority_that_a_recovery_has_removed_exits_on_contact() {
         );
     });
 }
+
+#[test]
+fn fence_of_a_recovered_shard_does_not_suffice_beside_its_lost_replica() {
+    run_simulation(7, async |simulation| {
+        let (operator, hosts) = split_voters_from_node_majority(&simulation).await;
+        let recovery = operator
+            .run_request(async |node| node.recover_shard("old", ShardId(0), None, true).await);
+        recovery.await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_error_contains(
+            bind_alias(&operator, "new", false).await,
+            "No name was changed",
+        );
+        assert_eq!(count_points(&hosts[0]).await, Ok(10));
+        simulation.get_network().heal_partitions();
+        sleep(Duration::from_secs(15)).await;
+        bind_alias(&operator, "new", false).await.unwrap();
+    });
+}
