@@ -130,6 +130,7 @@ def test_text_queries_have_bm25_scores(
         assert [scores[hit.id] for hit in hits] == pytest.approx(best_scores, rel=1e-5)
 
 
+@pytest.mark.filterwarnings("ignore:Pydantic serializer warnings")
 def test_description_has_the_name_of_a_language_code(client: QdrantClient, name: str) -> None:
     client.create_collection(name, {})
     stemmer = models.SnowballParams.model_construct(type="snowball", language="en")
