@@ -19,7 +19,7 @@ mod vector_names;
 
 use std::sync::Arc;
 
-use liveshard_model::{CollectionId, GlobalShardId, MapVersion, NodeId, Result, Tagged};
+use liveshard_model::{CollectionId, Error, GlobalShardId, MapVersion, NodeId, Result, Tagged};
 
 pub use guards::WorkingReplicas;
 pub use migrations::MigrationCommand;
@@ -37,17 +37,29 @@ use crate::{Collection, Command, Node, Shard, ShardMap, invariants::check_change
 /// Returns the next version of `map`, which shares every unchanged node, collection and shard
 /// with it. A rejected command produces no version.
 pub fn apply_command(map: &ShardMap, command: &Command) -> Result<ShardMap> {
+    let result = compute_next_map(map, command);
+    // Tests unwind, and would take a violated invariant for an ordinary rejection.
+    if cfg!(panic = "unwind")
+        && let Err(Error::Internal(message)) = &result
+    {
+        panic!("{message}");
+    }
+    result
+}
+
+/// Every voter rejects a command that violates an invariant. A panic would stop them all, again at each restart.
+fn compute_next_map(map: &ShardMap, command: &Command) -> Result<ShardMap> {
     let mut next_map = map.clone();
     next_map.version.0 += 1;
     dispatch_command(&mut next_map, command)?;
     next_map.record_gap(map);
     splits::update_splits(&mut next_map, map);
-    if let Err(violation) = check_changed_parts(&next_map, Some(map)) {
-        panic!(
+    check_changed_parts(&next_map, Some(map)).map_err(|violation| {
+        Error::Internal(format!(
             "{violation} after {command:?} on map version {}",
             map.version
-        );
-    }
+        ))
+    })?;
     Ok(next_map)
 }
 
@@ -204,5 +216,35 @@ fn remove_entries<K: Ord + Clone, V: Clone>(
         if is_removed(value) {
             entries.remove(key);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liveshard_model::{ClusterVersion, UpdateCollection};
+
+    use super::*;
+    use crate::format::samples::create_map;
+
+    #[test]
+    fn command_that_violates_an_invariant_is_rejected() {
+        let mut map = create_map(ClusterVersion::LATEST);
+        let collection_id = *map.collections.keys().next().unwrap();
+        edit_collection(&mut map, collection_id)
+            .unwrap()
+            .config
+            .shard_count += 1;
+        let update = UpdateCollection {
+            replication_factor: Some(2),
+            tuning_patch: Default::default(),
+        };
+        let result = compute_next_map(
+            &map,
+            &Command::UpdateCollection {
+                collection_id,
+                update,
+            },
+        );
+        assert!(matches!(result, Err(Error::Internal(_))), "{result:?}");
     }
 }

@@ -101,7 +101,8 @@ pub fn create_recovered_map(
         decide_voters(&mut map, global_shard_id, voters, losing_replica)?;
     }
     super::splits::update_splits(&mut map, previous_map);
-    check_invariants(&map).expect("a recovery preserves the invariants");
+    check_invariants(&map)
+        .map_err(|violation| Error::Internal(format!("{violation} after a metadata recovery")))?;
     Ok(map)
 }
 

@@ -5,6 +5,6 @@ mod command;
 mod map;
 mod records;
 #[cfg(test)]
-mod samples;
+pub(crate) mod samples;
 #[cfg(test)]
 mod tests;
