@@ -20,7 +20,7 @@ use std::ops::Range;
 use clap::Parser;
 use dataset::ClusterGenerator;
 use liveshard_index::{CandidateRequest, TrainingSample, compute_score, train_codebook};
-use liveshard_model::{Distance, SearchEffort, VectorParams};
+use liveshard_model::{ClusterVersion, Distance, SearchEffort, VectorParams};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use sharded_index::{ShardedIndex, find_candidates_on_nodes};
@@ -156,6 +156,7 @@ async fn measure_collection(options: &Options, collection: &Collection) {
                 limit: LIMIT,
                 effort: SearchEffort::Default,
                 margin_factor: 1.0,
+                cluster_version: ClusterVersion::LATEST,
                 probe_plan: None,
                 scope: None,
             };

@@ -19,7 +19,7 @@ use std::time::Instant;
 use clap::Parser;
 use dataset::{Dataset, Distribution, generate_vectors};
 use liveshard_index::{CandidateRequest, Codebook, compute_score, train_codebook};
-use liveshard_model::{Distance, ProbeBudget, ProbeRound, SearchEffort};
+use liveshard_model::{ClusterVersion, Distance, ProbeBudget, ProbeRound, SearchEffort};
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 use sharded_index::{ShardedIndex, find_candidates_on_nodes};
@@ -251,6 +251,7 @@ fn measure_searches(
                             _ => SearchEffort::Budgeted(effort, ProbeBudget { list_count, round }),
                         },
                         margin_factor: 1.0,
+                        cluster_version: ClusterVersion::LATEST,
                         probe_plan: plan.as_ref(),
                         scope: None,
                     };

@@ -1,5 +1,7 @@
 //! Incremental ranking of lists: groups, then 1-bit estimates, then exact centroid scores.
 
+use std::ops::Range;
+
 use liveshard_rows::{prefetch_slice, run_vectorized};
 
 use crate::centroids::{CentroidTable, ListId, ScoredList};
@@ -55,6 +57,26 @@ impl<'a> ListRanker<'a> {
 
     /// Returns the next `count` lists, or all remaining ones, best first.
     pub fn take_lists(&mut self, count: usize) -> Vec<ScoredList> {
+        self.take_best_lists(count, Self::estimate_lists)
+    }
+
+    /// Like `take_lists`, but omits each list of a group that `select_lists` does not append to its second
+    /// argument. Only the groups that the ranking needs are passed to it. A ranker supports one of the two methods.
+    pub fn take_selected_lists(
+        &mut self,
+        count: usize,
+        select_lists: impl FnMut(Range<ListId>, &mut Vec<ListId>),
+    ) -> Vec<ScoredList> {
+        self.take_best_lists(count, |ranker, target_count| {
+            ranker.estimate_selected_lists(target_count, select_lists)
+        })
+    }
+
+    fn take_best_lists(
+        &mut self,
+        count: usize,
+        estimate_lists: impl FnOnce(&mut Self, usize),
+    ) -> Vec<ScoredList> {
         let total_count = self.taken_count + count;
         // The surplus covers the errors of the estimates and of the group order, respectively.
         let scored_target = total_count + total_count / 2 + 12;
@@ -66,7 +88,7 @@ impl<'a> ListRanker<'a> {
             + (3 * (total_count * self.table.get_list_count()).isqrt())
                 .min(MAX_ESTIMATES_PER_LIST * total_count);
         let scored_count = self.taken_count + self.scored_lists.len();
-        self.estimate_lists(estimated_target.max(scored_target));
+        estimate_lists(self, estimated_target.max(scored_target));
         let indexes = take_best_indexes(
             &mut self.estimate_keys,
             scored_target.saturating_sub(scored_count),
@@ -100,6 +122,31 @@ impl<'a> ListRanker<'a> {
             self.pending_groups.reverse();
         }
         self.pending_groups.pop()
+    }
+
+    /// Like `estimate_lists`, for the lists that `select_lists` appends.
+    fn estimate_selected_lists(
+        &mut self,
+        target_count: usize,
+        mut select_lists: impl FnMut(Range<ListId>, &mut Vec<ListId>),
+    ) {
+        let (start, mut list_groups) = (self.estimated_lists.len(), Vec::new());
+        while self.estimated_lists.len() < target_count
+            && let Some(group) = self.take_group()
+        {
+            let lists = self.table.get_group_lists(group.list);
+            select_lists(
+                lists.start as ListId..lists.end as ListId,
+                &mut self.estimated_lists,
+            );
+            list_groups.resize(self.estimated_lists.len() - start, group);
+        }
+        let lists = &self.estimated_lists[start..];
+        let scores = (self.table).estimate_lists(self.query, lists, list_groups.into_iter());
+        let lengths = (lists.iter()).map(|&list| self.table.lists.lengths[list as usize]);
+        self.estimate_keys.resize(self.estimated_lists.len(), 0);
+        let keys = &mut self.estimate_keys[start..];
+        convert_to_keys(self.query, &scores, &Vec::from_iter(lengths), keys);
     }
 
     /// Estimates the lists of the best groups, until at least `target_count` lists have estimates.

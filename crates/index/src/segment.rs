@@ -166,6 +166,12 @@ impl<'a> Sections<'a> {
         lists.zip((first..end).map(|run_index| self.get_run_entries(run_index)))
     }
 
+    /// Returns the indexes of the entries of `lists`.
+    pub fn find_list_entries(&self, lists: Range<ListId>) -> Range<usize> {
+        let find_start = |list| self.run_starts[self.run_lists.search_list(list).1] as usize;
+        find_start(lists.start)..find_start(lists.end)
+    }
+
     /// Returns the primary and the secondary list of each ordinal.
     pub fn list_row_lists(&self) -> Vec<[ListId; 2]> {
         let mut is_primary = vec![false; self.entry_rows.len()];

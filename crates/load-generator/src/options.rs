@@ -21,6 +21,9 @@ pub struct CollectionOptions {
     /// Use the data set's short and misspelled queries, and categories that correlate with the vectors
     #[arg(long = "shop-queries", requires = "dataset_directory")]
     pub has_shop_queries: bool,
+    /// Separate the synthetic vectors by category, so that the `category` filter usually excludes the neighborhood of the query
+    #[arg(long = "distant-categories", conflicts_with = "dataset_directory")]
+    pub has_distant_categories: bool,
     /// Give each point a sparse vector too, and fuse a dense and a sparse prefetch in about half of the searches
     #[arg(long = "hybrid")]
     pub is_hybrid: bool,

@@ -154,6 +154,9 @@ pub fn open_catalog(collection: &CollectionOptions) -> Result<Catalog> {
         }
         None => Catalog::from_seed(collection.seed, point_count, collection.dimension.get()),
     };
+    if collection.has_distant_categories {
+        catalog.separate_categories();
+    }
     catalog.is_hybrid = collection.is_hybrid;
     Ok(catalog)
 }

@@ -234,7 +234,7 @@ fn choose_filter_method(
     if column_cost_ns < (materialized.1 + bitset_cost_ns).min(lazy_cost_ns + rejection_cost_ns)
         && estimate.possible_count > min_match_count as f64
         && !is_changing_codebook
-        && !selection.has_released_rules
+        && !selection.has_released_rules()
     {
         (FilterMethod::Columns, column_cost_ns)
     } else if lazy_cost_ns <= materialized.1 {
@@ -302,6 +302,7 @@ impl Planner<'_> {
                 filters.get_filter(shard_index),
                 self.selection.get_selectivity(),
                 estimate.materialization_cost_ns / views.len() as f64,
+                estimate.undecided_count / self.selection.row_count as f64 * EXACT_TEST_COST_NS,
             );
             (shard_index, group, rows)
         }));
@@ -344,6 +345,7 @@ impl Planner<'_> {
             prefetch_row: &prefetch_row,
             is_match: &is_match,
             materialization_cost_ns: materialization_cost_ns as u64,
+            selectivity: self.selection.get_selectivity() as f32,
         };
         let indexed = self.search_groups(groups, is_filtered.then_some(lazy_filter))?;
         Ok(CandidateSet {
@@ -430,10 +432,11 @@ impl Planner<'_> {
         for (hash, entries) in groups_by_codebook {
             let codebook = entries[0].group.get_codebook().get_codebook();
             let plan = (self.probe_plan.filter(|plan| plan.0 == hash)).map(|plan| &plan.1);
-            let released_plan = (self.selection.has_released_rules && plan.is_none()).then(|| {
-                let plan = (self.request.probe_plan.as_ref()).filter(|plan| plan.0 == hash);
-                codebook.plan_released_search(&self.request.vector, plan.map(|plan| &plan.1))
-            });
+            let released_plan =
+                (self.selection.has_released_rules() && plan.is_none()).then(|| {
+                    let plan = (self.request.probe_plan.as_ref()).filter(|plan| plan.0 == hash);
+                    codebook.plan_released_search(&self.request.vector, plan.map(|plan| &plan.1))
+                });
             let request = CandidateRequest {
                 query: &self.request.vector,
                 limit: self.limit,
@@ -441,6 +444,7 @@ impl Planner<'_> {
                 scope: self.scope,
                 margin_factor: self.margin_factor,
                 probe_plan: plan.or(released_plan.as_ref()),
+                cluster_version: self.selection.cluster_version,
             };
             let shards = entries
                 .iter()

@@ -63,8 +63,8 @@ pub(crate) struct Selection {
     pub binding_cost_ns: f64,
     pub row_count: usize,
     pub filter: Filter,
-    /// Whether a search must return the hits of release 0.3.0, which other replicas may run.
-    pub has_released_rules: bool,
+    /// A search must return the hits of the release of this version, which other replicas may run.
+    pub cluster_version: ClusterVersion,
     compiled_filter: CompiledFilter,
     runtime: Runtime,
     verified_row_count: AtomicUsize,
@@ -111,12 +111,17 @@ impl Selection {
             binding_cost_ns,
             row_count,
             filter,
-            has_released_rules: runtime.get_cluster_version() < ClusterVersion::V4,
+            cluster_version: runtime.get_cluster_version(),
             compiled_filter,
             runtime,
             verified_row_count: AtomicUsize::new(0),
             _memory: memory,
         })
+    }
+
+    /// Whether a search must return the hits of release 0.3.0.
+    pub fn has_released_rules(&self) -> bool {
+        self.cluster_version < ClusterVersion::V4
     }
 
     /// The estimated fraction of the rows that the indexes do not rule out.

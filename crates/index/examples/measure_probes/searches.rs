@@ -7,7 +7,7 @@ use liveshard_index::{
     ScoreEstimate, SearchScope, ShardPostings, choose_next_round, get_row_as_id,
     try_find_candidates,
 };
-use liveshard_model::{ProbeBudget, ProbeRound, SearchEffort};
+use liveshard_model::{ClusterVersion, ProbeBudget, ProbeRound, SearchEffort};
 use liveshard_rows::{Bitset, Row, RowSet};
 
 use crate::Options;
@@ -119,6 +119,7 @@ impl Slice<'_> {
                     _ => SearchEffort::Budgeted(100, ProbeBudget { list_count, round }),
                 },
                 margin_factor: 1.0,
+                cluster_version: ClusterVersion::LATEST,
                 probe_plan: Some(plan),
                 scope: Some(SearchScope {
                     // The neighbors from other shards must not change the slice's share.

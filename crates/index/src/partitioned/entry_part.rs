@@ -123,13 +123,30 @@ impl EntryPart {
         &self.entries[entry_index * self.entry_bytes..][..self.entry_bytes]
     }
 
-    pub fn to_input(&self) -> PartInput<'_, impl Iterator<Item = (ListId, Range<usize>)> + Clone> {
+    /// Returns the entry indexes of those of `lists` that the part has, and yields the run of each.
+    pub fn select_runs(
+        &self,
+        lists: Range<ListId>,
+    ) -> (
+        Range<usize>,
+        impl Iterator<Item = (ListId, Range<usize>)> + Clone,
+    ) {
         let starts: &[u32] = cast_slice(&self.run_starts);
-        let runs = (starts.windows(2)).map(|bounds| bounds[0] as usize..bounds[1] as usize);
+        let [first, end] = [lists.start, lists.end]
+            .map(|list| (list.saturating_sub(self.first_list) as usize).min(starts.len() - 1));
+        let runs =
+            (starts[first..=end].windows(2)).map(|bounds| bounds[0] as usize..bounds[1] as usize);
+        (
+            starts[first] as usize..starts[end] as usize,
+            (self.first_list + first as ListId..).zip(runs),
+        )
+    }
+
+    pub fn to_input(&self) -> PartInput<'_, impl Iterator<Item = (ListId, Range<usize>)> + Clone> {
         PartInput {
             block: self.to_block(),
             entries: &self.entries,
-            runs: (self.first_list..).zip(runs),
+            runs: self.select_runs(0..ListId::MAX).1,
         }
     }
 

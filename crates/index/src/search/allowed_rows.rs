@@ -25,22 +25,26 @@ pub struct FilteredRows<'a> {
     pub(super) filter: &'a BoundFilter<'a>,
     selectivity: f64,
     pub(super) materialization_cost_ns: f64,
+    /// The mean cost per entry of the tests that the columns leave to the field indexes.
+    pub(super) entry_test_cost_ns: f64,
     matches: OnceCell<PossibleRows>,
 }
 
 impl<'a> FilteredRows<'a> {
-    /// `selectivity` and `materialization_cost_ns` are estimates, which all replicas must share.
+    /// `selectivity` and the costs are estimates, which all replicas must share.
     pub fn new(
         live_rows: &'a RowSet,
         filter: &'a BoundFilter<'a>,
         selectivity: f64,
         materialization_cost_ns: f64,
+        entry_test_cost_ns: f64,
     ) -> Self {
         Self {
             live_rows,
             filter,
             selectivity,
             materialization_cost_ns,
+            entry_test_cost_ns,
             matches: OnceCell::new(),
         }
     }
@@ -79,6 +83,17 @@ impl AllowedRows<'_> {
                 .get_or_init(|| rows.filter.find_possible_rows())
                 .into(),
             _ => self,
+        }
+    }
+
+    /// Whether one of `entry_rows` is allowed.
+    pub(super) fn contains_any(self, entry_rows: &[Row]) -> bool {
+        let mut entry_rows = entry_rows.iter();
+        match self {
+            Self::Live(rows) | Self::Shared(rows) => entry_rows.any(|&row| rows.contains(row)),
+            Self::Flat(rows) => entry_rows.any(|&row| rows.contains(row)),
+            Self::Listed(rows) => entry_rows.any(|row| rows.binary_search(row).is_ok()),
+            Self::Filtered(_) => unreachable!("a filter tests entries through their columns"),
         }
     }
 

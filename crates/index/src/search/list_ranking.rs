@@ -64,6 +64,17 @@ impl<'a> ListRanking<'a> {
         (&self.lists[..count], &self.rank_bounds[..count])
     }
 
+    /// Returns those of the first `count` lists that are in the tier of the last one, or none if their
+    /// order is exact.
+    pub fn get_last_tier(&mut self, count: usize) -> &[ListId] {
+        let (lists, bounds) = self.get_prefix(count);
+        let tier = bounds.chunk_by(|left, right| left == right).next_back();
+        let start = lists.len() - tier.map_or(0, <[f32]>::len);
+        &lists[start
+            .max(NEAREST_LIST_COUNT + MIN_BATCH_LEN)
+            .min(lists.len())..]
+    }
+
     pub fn encode_prefix(mut self, count: usize) -> Vec<u8> {
         const MESSAGE: &str = "a vector can be extended";
         let modulus = self.codebook.get_list_count() as ListId;

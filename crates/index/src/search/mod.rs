@@ -3,6 +3,7 @@
 mod allowed_rows;
 mod centroid_range;
 mod effort;
+mod list_filter;
 mod list_ranking;
 mod neighborhood;
 mod plan;
@@ -18,7 +19,7 @@ mod sources;
 
 use std::borrow::Cow;
 
-use liveshard_model::{Distance, PointId, ProbeRound, SearchEffort};
+use liveshard_model::{ClusterVersion, Distance, PointId, ProbeRound, SearchEffort};
 use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +85,8 @@ pub struct CandidateRequest<'a> {
     pub probe_plan: Option<&'a ProbePlan>,
     /// `None` if the searched shards are all shards.
     pub scope: Option<SearchScope>,
+    /// Selects the rules of the oldest release that a replica may run, so that all return the same rows.
+    pub cluster_version: ClusterVersion,
 }
 
 /// The whole search, of which a request covers some shards. Shards are hash partitions, so only the
@@ -171,6 +174,8 @@ pub struct LazyFilter<'a> {
     pub prefetch_row: &'a dyn Fn(usize, Row),
     /// The estimated cost of computing all matches instead.
     pub materialization_cost_ns: u64,
+    /// The estimated fraction of the allowed rows that match.
+    pub selectivity: f32,
 }
 
 /// Returns the distinct allowed rows to rescore with `compute_score`, sorted by shard and row.
@@ -299,57 +304,66 @@ pub fn search_postings(
         || (plan.own_list).unwrap_or_else(|| codebook.find_own_list(request.query, &query));
     let effort_factor = request.margin_factor * effort_percent as f32 / 100.0;
 
-    let mut budget = request.effort.get_budget();
+    let (mut budget, version) = (request.effort.get_budget(), request.cluster_version);
     let runs_all_rounds = request.effort.get_round() == Some(ProbeRound::All);
-    while let Some(budget) = budget
-        .as_mut()
-        .filter(|budget| budget.round != ProbeRound::Converging)
-    {
-        let mut scanner = match budget.round {
+    loop {
+        let round = budget.map_or(ProbeRound::Converging, |budget| budget.round);
+        let mut scanner = match round {
             ProbeRound::Second => create_hard_scanner(),
             _ => create_scanner(effort),
         };
-        let outcome = Prober::new(&mut scanner, &mut ranking, max_cost_ns).probe_planned_lists(
-            find_own_list,
-            *budget,
-            effort_factor,
-            merged_limit,
-            row_share,
-        )?;
-        if outcome != ProbeOutcome::Complete {
+        let mut previous_outcome = None;
+        loop {
+            let mut prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns, version);
+            if let Some(budget) = budget.filter(|_| round == ProbeRound::Converging) {
+                let list_count = effort_factor * budget.list_count as f32;
+                prober.limit_probes(list_count, merged_limit, row_share);
+            }
+            let outcome = match (
+                previous_outcome,
+                budget.filter(|_| round != ProbeRound::Converging),
+            ) {
+                (Some(ProbeOutcome::Displaced), _) => {
+                    let budget =
+                        prober.plan_code_budget(budget, effort_factor, merged_limit, row_share);
+                    prober.probe_matching_lists(find_own_list, budget)?
+                }
+                (Some(ProbeOutcome::HardQuery { code_budget }), _) => {
+                    let outcome = prober.probe_hard_query(find_own_list, code_budget)?;
+                    prober.verify_outcome(outcome)
+                }
+                (_, Some(budget)) => {
+                    let outcome = prober.probe_planned_lists(
+                        find_own_list,
+                        budget,
+                        effort_factor,
+                        merged_limit,
+                        row_share,
+                    )?;
+                    prober.verify_outcome(outcome)
+                }
+                (_, None) => {
+                    let outcome = prober.probe_lists(find_own_list, effort_factor, row_share)?;
+                    prober.verify_outcome(outcome)
+                }
+            };
+            drop(prober);
+            if outcome == ProbeOutcome::Complete {
+                break;
+            }
             drop(scanner);
-            return scan_all_codes();
+            if outcome == ProbeOutcome::ScanRequired {
+                return scan_all_codes();
+            }
+            (scanner, previous_outcome) = (create_hard_scanner(), Some(outcome));
         }
         let candidates = scanner.select_candidates();
         let estimates = candidates.iter().filter_map(|&(_, estimate)| estimate);
-        match runs_all_rounds.then(|| choose_next_round(budget.round, estimates, request.limit)) {
-            Some(Some(round)) => budget.round = round,
-            _ => return Ok(candidates),
+        let next_round =
+            runs_all_rounds.then(|| choose_next_round(round, estimates, request.limit));
+        match budget.as_mut().zip(next_round.flatten()) {
+            Some((budget, round)) => budget.round = round,
+            None => return Ok(candidates),
         }
     }
-    let limit_probes = |prober: &mut Prober| {
-        if let Some(budget) = budget {
-            prober.limit_probes(
-                effort_factor * budget.list_count as f32,
-                merged_limit,
-                row_share,
-            );
-        }
-    };
-    let mut scanner = create_scanner(effort);
-    let mut prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns);
-    limit_probes(&mut prober);
-    let mut outcome = prober.probe_lists(find_own_list, effort_factor, row_share)?;
-    if let ProbeOutcome::HardQuery { code_budget } = outcome {
-        drop(scanner);
-        scanner = create_hard_scanner();
-        let mut prober = Prober::new(&mut scanner, &mut ranking, max_cost_ns);
-        limit_probes(&mut prober);
-        outcome = prober.probe_hard_query(find_own_list, code_budget)?;
-    }
-    if outcome != ProbeOutcome::Complete {
-        drop(scanner);
-        return scan_all_codes();
-    }
-    Ok(scanner.select_candidates())
 }

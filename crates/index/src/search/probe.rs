@@ -1,9 +1,10 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
 mod budget;
+mod displaced;
 mod planned;
 
-use liveshard_model::SearchEffort;
+use liveshard_model::{ClusterVersion, SearchEffort};
 
 use super::AbandonReason;
 use super::centroid_range::CentroidRange;
@@ -15,6 +16,7 @@ use super::scanner::Scanner;
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
 use crate::ranking::ListRanker;
+pub use displaced::CodeBudget;
 pub use planned::{choose_next_round, count_planned_lists};
 
 const MIN_PROBE_COUNT: usize = 8;
@@ -99,6 +101,8 @@ pub enum ProbeOutcome {
     HardQuery {
         code_budget: f32,
     },
+    /// The probed lists say little about the matches, so the search needs `Prober::probe_matching_lists`.
+    Displaced,
     ScanRequired,
 }
 
@@ -116,6 +120,11 @@ pub struct Prober<'a, 'b> {
     is_planned: bool,
     /// At most the list count.
     max_probe_count: usize,
+    /// The matching codes that `max_probe_count` lists are expected to hold, or infinity without a limit.
+    max_code_count: f32,
+    /// Whether the rules apply that release 0.4.0 lacks. Replicas must agree, so this is false below
+    /// cluster version 5.
+    has_v5_rules: bool,
 }
 
 impl<'a, 'b> Prober<'a, 'b> {
@@ -123,6 +132,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         scanner: &'b mut Scanner<'a>,
         ranking: &'b mut ListRanking<'a>,
         max_cost_ns: u64,
+        cluster_version: ClusterVersion,
     ) -> Self {
         Self {
             centroid_range: CentroidRange::new(scanner.codebook, scanner.query),
@@ -134,12 +144,14 @@ impl<'a, 'b> Prober<'a, 'b> {
             ranked_count: 0,
             max_cost_ns,
             is_planned: false,
+            max_code_count: f32::INFINITY,
+            has_v5_rules: cluster_version >= ClusterVersion::V5,
         }
     }
 
     /// `effort_factor` is 1 at the default effort, and the searched shards hold `row_share` of all rows.
     pub fn probe_lists(
-        mut self,
+        &mut self,
         find_own_list: impl FnOnce() -> ScoredList,
         effort_factor: f32,
         row_share: f32,
@@ -149,6 +161,9 @@ impl<'a, 'b> Prober<'a, 'b> {
         }
         let code_budget = self.compute_code_budget(effort_factor);
         let is_converged = self.probe_until_converged(code_budget)?;
+        if self.lacks_matches() {
+            return Ok(ProbeOutcome::Displaced);
+        }
         if is_converged {
             let unfiltered_factor =
                 self.compute_scan_factor(row_share) / self.scanner.sources.get_selectivity();
@@ -173,7 +188,7 @@ impl<'a, 'b> Prober<'a, 'b> {
 
     /// Probes from the first list until `code_budget` is spent. Never returns `HardQuery`.
     pub fn probe_hard_query(
-        mut self,
+        &mut self,
         find_own_list: impl FnOnce() -> ScoredList,
         code_budget: f32,
     ) -> Result<ProbeOutcome, AbandonReason> {
@@ -241,27 +256,34 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// if the query lies among its neighbors. Returns the factor by which to multiply the probes, or
     /// `None` if a better row may be in any list.
     fn choose_probe_factor(&self, neighborhood: &Neighborhood, effort_factor: f32) -> Option<f32> {
-        let Scanner {
-            codebook, query, ..
-        } = *self.scanner;
-        if self.scanner.probe_table.probes.len() == codebook.get_list_count()
-            || self.is_length_excluded(codebook.get_max_ordinary_length())
-        {
+        let codebook = self.scanner.codebook;
+        if self.has_all_lists() || self.is_length_excluded(codebook.get_max_ordinary_length()) {
             return Some(1.0);
         }
         let distance_ratio = neighborhood.compute_distance_ratio();
-        let dimension = codebook.space.params.dimension.min(query.values.len()) as f32;
-        let has_random_neighbors = self.may_miss_isolated_match()
-            && neighborhood.compute_residual_cosine() * self.scanner.pool.sample_lead
-                < MAX_RANDOM_COSINE_LEAD / dimension.sqrt();
         let ranking_factor = match effort_factor < 1.0 {
             true => 1.0,
             false => self.compute_ranking_factor(neighborhood),
         };
         (distance_ratio < MAX_DISTANCE_RATIO
             && neighborhood.compute_fraction_found_by_length() < MAX_FRACTION_FOUND_BY_LENGTH
-            && !has_random_neighbors)
-            .then(|| distance_ratio.powi(4).max(ranking_factor))
+            && !self.has_random_neighbors(neighborhood))
+        .then(|| distance_ratio.powi(4).max(ranking_factor))
+    }
+
+    /// Whether the best rows are no closer to the query than random rows of their cluster.
+    fn has_random_neighbors(&self, neighborhood: &Neighborhood) -> bool {
+        let Scanner {
+            codebook, query, ..
+        } = *self.scanner;
+        let dimension = codebook.space.params.dimension.min(query.values.len()) as f32;
+        self.may_miss_isolated_match()
+            && neighborhood.compute_residual_cosine() * self.scanner.pool.sample_lead
+                < MAX_RANDOM_COSINE_LEAD / dimension.sqrt()
+    }
+
+    fn has_all_lists(&self) -> bool {
+        self.scanner.probe_table.probes.len() == self.scanner.codebook.get_list_count()
     }
 
     /// Returns at least 1, and more if the best rows are only loosely related to their centroids.
@@ -314,7 +336,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         self.run_reader.queue_lists(self.scanner, &lists);
     }
 
-    /// Returns false if the pool is oversized, or if scanning all matches is cheaper than continuing.
+    /// Returns false if the pool is oversized, if the lists lack matches, or if scanning all matches is cheaper than continuing.
     fn probe_until_converged(&mut self, code_budget: f32) -> Result<bool, AbandonReason> {
         let list_count = self.scanner.codebook.get_list_count();
         let first_count = choose_first_probe_count(
@@ -348,7 +370,7 @@ impl<'a, 'b> Prober<'a, 'b> {
             previous_ratio = late_ratio;
             expected_growth = (late_ratio / MAX_LATE_RATIO).powi(2).clamp(1.0, 3.0);
             probe_count = max_count.min(probe_count + probe_count / 2);
-            if self.is_pool_oversized(code_budget) {
+            if self.is_pool_oversized(code_budget) || self.lacks_matches() {
                 break;
             }
         }
@@ -401,7 +423,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         let dimension = codebook.space.get_padded_dimension() as f32;
         let (entry_ns, centroid_ns) = (self.estimate_entry_ns(), 10.0 + dimension / 20.0);
         let list_count = codebook.get_list_count() as f32;
-        let entries_per_list = 2.0 * sources.row_count as f32 / list_count;
+        let entries_per_list = self.get_entries_per_list();
         // The coordinator of a planned search normally ranks the lists.
         let list_ns = if self.is_planned { 2.0 } else { 10.0 } * centroid_ns
             + sources.estimate_list_ns(entries_per_list, self.is_released())

@@ -74,6 +74,10 @@ impl<'s> RunReader<'s> {
         }
     }
 
+    pub fn get_entry_count(&self, probe_index: u32) -> u32 {
+        self.entry_counts[probe_index as usize]
+    }
+
     pub fn count_entries(&self) -> u64 {
         self.entry_counts.iter().copied().map(u64::from).sum()
     }

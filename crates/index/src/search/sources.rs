@@ -159,6 +159,20 @@ impl<'a> Sources<'a> {
         self.match_count as f32 / self.row_count as f32
     }
 
+    /// Whether a filter restricts the allowed rows.
+    pub fn is_filtered(&self) -> bool {
+        !(self.shards.iter()).all(|shard| matches!(shard.allowed_rows, AllowedRows::Live(_)))
+    }
+
+    /// The approximate cost of testing all lists with a `ListFilter`.
+    pub fn estimate_sweep_ns(&self) -> f32 {
+        let entry_ns = match self.shards.first().map(|shard| shard.allowed_rows) {
+            Some(AllowedRows::Filtered(rows)) => 0.15 + rows.entry_test_cost_ns as f32,
+            _ => 1.0,
+        };
+        2.0 * self.row_count as f32 * entry_ns
+    }
+
     /// The approximate cost of finding the allowed entries of one list. It assumes merged postings,
     /// because replicas must decide alike.
     pub fn estimate_list_ns(&self, entries_per_list: f32, is_released: bool) -> f32 {

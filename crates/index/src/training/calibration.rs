@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liveshard_model::{Distance, SearchEffort};
+use liveshard_model::{ClusterVersion, Distance, SearchEffort};
 use liveshard_rows::{Row, RowSet};
 
 use super::jobs::map_chunks;
@@ -187,6 +187,7 @@ impl Benchmark {
             limit: LIMIT,
             effort: SearchEffort::Default,
             margin_factor: 1.0,
+            cluster_version: ClusterVersion::LATEST,
             probe_plan: None,
             scope: None,
         };

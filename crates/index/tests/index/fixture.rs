@@ -1,7 +1,7 @@
 //! An indexed data set, and the checks that every search must pass.
 
 use liveshard_index::{Candidate, CandidateRequest, ScoreEstimate, find_candidates};
-use liveshard_model::SearchEffort;
+use liveshard_model::{ClusterVersion, SearchEffort};
 
 use super::sharded_index::ShardedIndex;
 use super::*;
@@ -26,6 +26,7 @@ pub fn create_request(query: &[f32], limit: usize) -> CandidateRequest<'_> {
         limit,
         effort: SearchEffort::Default,
         margin_factor: 1.0,
+        cluster_version: ClusterVersion::LATEST,
         probe_plan: None,
         scope: None,
     }

@@ -47,6 +47,7 @@ fn search_with_each_plan(
         is_match: &|shard_index, row| matching_rows[shard_index].contains(row),
         prefetch_row: &|_, _| {},
         materialization_cost_ns: 1_000_000,
+        selectivity: matching_ids.len() as f32 / fixture.all_ids.len() as f32,
     };
     let plans = [
         ("1 node", 1, false),

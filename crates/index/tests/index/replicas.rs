@@ -1,7 +1,7 @@
 //! Replicas store the same points in different rows and segments, and must return the same results.
 
 use liveshard_index::{CandidateRequest, try_find_candidates};
-use liveshard_model::{PointId, SearchEffort};
+use liveshard_model::{ClusterVersion, PointId, SearchEffort};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -41,7 +41,18 @@ impl Replica {
         limit: usize,
         id_step: usize,
     ) -> Vec<Vec<usize>> {
-        let is_match = |&index: &usize| self.point_ids[index].is_some_and(|id| id % id_step == 0);
+        self.search_matches(dataset, codebook, limit, |id| id % id_step == 0)
+    }
+
+    /// Returns the best `limit` ids of each query, among those that pass `is_matching_id`.
+    pub fn search_matches(
+        &self,
+        dataset: &Dataset,
+        codebook: &Codebook,
+        limit: usize,
+        is_matching_id: impl Fn(usize) -> bool,
+    ) -> Vec<Vec<usize>> {
+        let is_match = |&index: &usize| self.point_ids[index].is_some_and(&is_matching_id);
         let row_sets =
             (self.index).to_row_sets(&Vec::from_iter((0..self.point_ids.len()).filter(is_match)));
         let mut shards = self.index.list_postings(&row_sets);
@@ -63,6 +74,7 @@ impl Replica {
                 limit,
                 effort: self.effort,
                 margin_factor: 1.0,
+                cluster_version: ClusterVersion::LATEST,
                 probe_plan: None,
                 scope: None,
             };

@@ -179,6 +179,7 @@ fn lazy_filter_finds_common_matches_and_gives_up_on_rare_ones() {
             prefetch_row: &|_, _| {},
             is_match: &|_, row| row % modulus == 0,
             materialization_cost_ns,
+            selectivity: (modulus as f32).recip(),
         };
         try_find_candidates(
             &fixture.codebook,

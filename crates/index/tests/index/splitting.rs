@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures::executor::block_on;
 use liveshard_index::{CandidateRequest, DRIFT_SAMPLE_SIZE, TrainingSample, train_split_codebook};
-use liveshard_model::SearchEffort;
+use liveshard_model::{ClusterVersion, SearchEffort};
 
 use super::*;
 use crate::sharded_index::{ShardedIndex, find_candidates_on_nodes};
@@ -46,6 +46,7 @@ fn measure_recall(dataset: &Dataset, codebook: &Codebook) -> f64 {
             limit: LIMIT,
             effort: SearchEffort::Default,
             margin_factor: 1.0,
+            cluster_version: ClusterVersion::LATEST,
             probe_plan: None,
             scope: None,
         };

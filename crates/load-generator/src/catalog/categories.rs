@@ -3,10 +3,30 @@
 use std::path::Path;
 
 use anyhow::Result;
-use ndarray::aview1;
+use ndarray::{Array1, aview1};
 use rayon::prelude::*;
 
-use super::{Product, fbin::VectorFile, product::CATEGORY_COUNT};
+use super::{
+    Product, Stream, create_rng, fbin::VectorFile, generate_gaussian, normalize_vector,
+    product::CATEGORY_COUNT,
+};
+
+/// One unit vector per category.
+pub struct CategoryOffsets(Vec<Array1<f32>>);
+
+impl CategoryOffsets {
+    pub fn new(dimension: usize) -> Self {
+        let rng = &mut create_rng(Stream::CategoryOffsets, &[]);
+        let offsets =
+            (0..CATEGORY_COUNT).map(|_| normalize_vector(generate_gaussian(rng, dimension)));
+        Self(offsets.collect())
+    }
+
+    /// Takes and returns a unit vector.
+    pub fn add_offset(&self, vector: Array1<f32>, category: u32) -> Array1<f32> {
+        normalize_vector(vector + &self.0[category as usize])
+    }
+}
 
 /// Returns the row of `points` for each id. The ids in the order of their categories get the rows in
 /// the order of their nearest centroids, so a category has the rows of a few clusters.
@@ -38,6 +58,29 @@ pub fn assign_rows_by_category(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::catalog::{Catalog, QueryPurpose};
+
+    #[test]
+    fn neighbors_of_a_query_share_one_separated_category() {
+        let mut catalog = Catalog::from_seed(1, 4_000, 128);
+        catalog.separate_categories();
+        for query in catalog
+            .load_queries(QueryPurpose::Reporting, 5)
+            .unwrap()
+            .rows()
+        {
+            let mut ids = Vec::from_iter(0..catalog.point_count);
+            ids.sort_by_cached_key(|&id| {
+                (-1e6 * catalog.generate_vector(id, 0).dot(&query)) as i32
+            });
+            let categories = ids[..20].iter().map(|&id| Product::new(id, 0).category);
+            assert!(
+                itertools::Itertools::all_equal(&mut categories.clone()),
+                "{:?}",
+                Vec::from_iter(categories)
+            );
+        }
+    }
 
     #[test]
     fn each_row_has_one_id_and_mostly_the_category_of_its_centroid() {

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::StandardNormal;
 use rand_xoshiro::SplitMix64;
 
-use self::categories::assign_rows_by_category;
+use self::categories::{CategoryOffsets, assign_rows_by_category};
 use self::fbin::VectorFile;
 pub use self::product::{FilterKind, INDEXED_FIELDS, Product, ProductFilter};
 use self::synthetic::SyntheticModel;
@@ -37,6 +37,7 @@ pub enum Stream {
     Filters,
     Requests,
     Terms,
+    CategoryOffsets,
 }
 
 #[derive(Clone, Copy)]
@@ -62,6 +63,7 @@ pub struct Catalog {
     /// Whether each point also has the vector of `generate_point_terms`.
     pub is_hybrid: bool,
     source: VectorSource,
+    category_offsets: Option<CategoryOffsets>,
 }
 
 impl Catalog {
@@ -83,6 +85,7 @@ impl Catalog {
                 points,
                 category_rows,
             },
+            category_offsets: None,
         })
     }
 
@@ -93,6 +96,25 @@ impl Catalog {
             dimension,
             is_hybrid: false,
             source,
+            category_offsets: None,
+        }
+    }
+
+    /// Moves the synthetic points of each category, and an equal share of the queries, in a direction of its own.
+    pub fn separate_categories(&mut self) {
+        self.category_offsets = Some(CategoryOffsets::new(self.dimension));
+    }
+
+    fn generate_synthetic_vector(
+        &self,
+        model: &SyntheticModel,
+        stream: Stream,
+        row: u64,
+    ) -> Array1<f32> {
+        let vector = model.generate_vector(stream, row);
+        match &self.category_offsets {
+            Some(offsets) => offsets.add_offset(vector, Product::new(row, 0).category),
+            None => vector,
         }
     }
 
@@ -108,7 +130,9 @@ impl Catalog {
                     (category_rows.as_ref()).map_or(id as usize, |rows| rows[id as usize] as usize);
                 normalize_vector(arr1(points.get_row(row)))
             }
-            VectorSource::Synthetic(model) => model.generate_vector(Stream::Points, id),
+            VectorSource::Synthetic(model) => {
+                self.generate_synthetic_vector(model, Stream::Points, id)
+            }
         };
         if vector_version == 0 {
             return loaded;
@@ -154,9 +178,9 @@ impl Catalog {
                 )?;
                 self.build_matrix(query_count, |row| normalize_vector(arr1(file.get_row(row))))
             }
-            VectorSource::Synthetic(model) => {
-                self.build_matrix(query_count, |row| model.generate_vector(stream, row as u64))
-            }
+            VectorSource::Synthetic(model) => self.build_matrix(query_count, |row| {
+                self.generate_synthetic_vector(model, stream, row as u64)
+            }),
         })
     }
 

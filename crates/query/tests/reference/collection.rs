@@ -22,6 +22,7 @@ pub struct Collection {
     pub points: BTreeMap<PointId, (Point, u64)>,
     /// Encodes the unnamed vector of later upserts.
     pub codebook: Option<Arc<StoredCodebook>>,
+    pub indexed_fields: Vec<(&'static str, FieldType)>,
     dimension: usize,
     context: Arc<StorageContext>,
     stores: Vec<ReplicaStore>,
@@ -83,6 +84,11 @@ impl Collection {
             distance,
             points: BTreeMap::new(),
             codebook: None,
+            indexed_fields: vec![
+                ("number", FieldType::Integer),
+                ("category", FieldType::Keyword),
+                ("price", FieldType::Float),
+            ],
             dimension,
             context,
             stores,
@@ -222,15 +228,10 @@ impl Collection {
         );
     }
 
-    /// Starts to index every field except `stock`, and all unnamed vectors under `self.codebook`.
+    /// Starts to index `indexed_fields`, and all unnamed vectors under `self.codebook`.
     pub fn set_index_targets(&self) {
-        let fields = [
-            ("number", FieldType::Integer),
-            ("category", FieldType::Keyword),
-            ("price", FieldType::Float),
-        ];
         let targets = IndexTargets {
-            payload_schema: fields
+            payload_schema: (self.indexed_fields.iter().cloned())
                 .map(|(key, field_type)| {
                     (
                         key.parse().unwrap(),
@@ -240,7 +241,7 @@ impl Collection {
                         },
                     )
                 })
-                .into(),
+                .collect(),
             codebooks: self
                 .codebook
                 .iter()

@@ -1,6 +1,7 @@
 //! Compares every read with brute force, in each state that the indexes can be in.
 
 mod collection;
+mod distant_filters;
 mod fields;
 mod isolation;
 mod manhattan;

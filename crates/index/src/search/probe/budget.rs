@@ -15,8 +15,8 @@ const FIRST_ROUND_COUNT: f32 = 18.0;
 const MAX_BUDGETED_DISTANCE_RATIO: f32 = 3.0;
 
 /// A spent budget grows by `BUDGET_GROWTH_FACTOR` while `Pool::compute_late_ratio` exceeds this.
-const MAX_FINAL_LATE_RATIO: f32 = 1.1;
-const BUDGET_GROWTH_FACTOR: f32 = 1.5;
+pub(super) const MAX_FINAL_LATE_RATIO: f32 = 1.1;
+pub(super) const BUDGET_GROWTH_FACTOR: f32 = 1.5;
 
 /// A pool of this many times the convergence sample costs more than the scan that fills it.
 const MAX_POOL_RATIO: usize = 100;
@@ -111,6 +111,11 @@ impl Prober<'_, '_> {
             self.scan_probes(max_probe_count.min(probe_count + added_count));
         }
         Ok(ProbeOutcome::Complete)
+    }
+
+    /// The mean number of live entries of a list.
+    pub(super) fn get_entries_per_list(&self) -> f32 {
+        2.0 * self.scanner.sources.row_count as f32 / self.scanner.codebook.get_list_count() as f32
     }
 
     /// The mean number of allowed entries of a list.

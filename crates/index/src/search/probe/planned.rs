@@ -4,7 +4,7 @@
 use liveshard_model::{ProbeBudget, ProbeRound};
 
 use super::budget::{MIN_CODE_BUDGET, MIN_STEP_LIST_COUNT, STEP_ENTRY_COUNT};
-use super::{AbandonReason, Neighborhood, ProbeOutcome, Prober, Scanner};
+use super::{AbandonReason, CodeBudget, Neighborhood, ProbeOutcome, Prober, Scanner};
 use crate::ScoreEstimate;
 use crate::centroids::ScoredList;
 
@@ -19,10 +19,11 @@ const DEPTH_EXPONENT: f32 = 0.42;
 const HARD_QUERY_FACTOR: f32 = 8.0;
 
 /// A search ends once it has scanned this many times the matching codes that its lists hold on average.
-const MAX_CODE_FACTOR: f32 = 3.0;
+pub(super) const MAX_CODE_FACTOR: f32 = 3.0;
 /// If its lists held a smaller fraction of those, the filter excludes the neighborhood of the query.
-/// The search then continues until `MAX_CODE_FACTOR`.
-const MIN_CODE_FRACTION: f32 = 0.4;
+pub(super) const MIN_CODE_FRACTION: f32 = 0.4;
+/// Lists that held a smaller fraction show that the selectivity is overestimated, and are extended.
+const MIN_EVEN_CODE_FRACTION: f32 = 0.8;
 
 /// The best rows of shards with this share of the collection resemble its results. Their first round may
 /// end after a third of its lists, if at most about 2 of the 50 best rows came from the second half of those.
@@ -42,7 +43,7 @@ const HARD_LATE_FRACTIONS: [(usize, f32); 2] = [(1, 0.3), (3, 0.2)];
 
 /// `ProbeRound::Converging` may scan this many matching codes in all shards, or the lists of the second
 /// round if those are more.
-const MAX_CONVERGING_CODE_COUNT: f32 = 10_000_000.0;
+pub(super) const MAX_CONVERGING_CODE_COUNT: f32 = 10_000_000.0;
 
 /// Only a query with a larger multiple of the trained distortion has its neighborhood examined.
 const MAX_ORDINARY_DISTORTION_RATIO: f32 = 1.3;
@@ -56,6 +57,16 @@ const MAX_ORDINARY_DISTANCE_RATIO: f32 = 1.5;
 pub fn count_planned_lists(base_count: f32, limit: usize, selectivity: f32) -> usize {
     let depth_ratio = limit.max(BUDGET_LIMIT) as f32 / BUDGET_LIMIT as f32 / selectivity;
     MIN_STEP_LIST_COUNT.max((base_count * depth_ratio.powf(DEPTH_EXPONENT)).ceil() as usize)
+}
+
+/// Returns the matching codes in the lists of `count_planned_lists`.
+pub(super) fn count_planned_codes(
+    base_count: f32,
+    limit: usize,
+    selectivity: f32,
+    entries_per_list: f32,
+) -> f32 {
+    count_planned_lists(base_count, limit, selectivity) as f32 * entries_per_list * selectivity
 }
 
 /// Returns the round that a search for `limit` results needs after `round`, if any. `estimates` are
@@ -96,6 +107,43 @@ impl Prober<'_, '_> {
         self.max_probe_count = self
             .max_probe_count
             .min(planned_count.max(min_count as usize));
+        self.max_code_count = (planned_count as f32).max(min_count) * self.get_codes_per_list();
+    }
+
+    /// Returns the lists of an unfiltered search for 10 results in the round of `budget`.
+    fn count_base_lists(&self, budget: ProbeBudget, effort_factor: f32, row_share: f32) -> f32 {
+        let mut base_count = budget.list_count as f32;
+        if budget.round == ProbeRound::Second {
+            let min_count = MIN_CODE_BUDGET * row_share / self.get_entries_per_list();
+            base_count = min_count.max(HARD_QUERY_FACTOR * base_count);
+        }
+        base_count * effort_factor
+    }
+
+    /// Returns the budget of a displaced search. The arguments are those of `probe_planned_lists`.
+    pub fn plan_code_budget(
+        &self,
+        budget: Option<ProbeBudget>,
+        effort_factor: f32,
+        merged_limit: usize,
+        row_share: f32,
+    ) -> CodeBudget {
+        match budget.filter(|budget| budget.round != ProbeRound::Converging) {
+            Some(budget) => CodeBudget::Planned {
+                base_count: self.count_base_lists(budget, effort_factor, row_share),
+                merged_limit,
+            },
+            None => CodeBudget::Converging { effort_factor },
+        }
+    }
+
+    /// Returns the fraction of the entries of the probed lists that match, if it may correct the estimate.
+    /// A lazy filter has no estimate to correct.
+    fn measure_selectivity(&self) -> Option<f32> {
+        let probe_count = self.scanner.probe_table.probes.len();
+        let entry_count = probe_count as f32 * self.get_entries_per_list();
+        (self.has_v5_rules && probe_count > 0 && self.scanner.sources.is_filtered())
+            .then(|| (self.run_reader.count_entries() as f32 / entry_count).min(1.0))
     }
 
     /// Whether the order of the lists says little about the query: it is far from all centroids or from
@@ -124,7 +172,7 @@ impl Prober<'_, '_> {
     /// The searched shards hold `row_share` of the rows that compete for `merged_limit` results.
     /// Never returns `HardQuery`.
     pub fn probe_planned_lists(
-        mut self,
+        &mut self,
         find_own_list: impl FnOnce() -> ScoredList,
         budget: ProbeBudget,
         effort_factor: f32,
@@ -136,13 +184,8 @@ impl Prober<'_, '_> {
             return self.require_scan();
         }
         let list_count = self.scanner.codebook.get_list_count();
-        let entries_per_list = 2.0 * self.scanner.sources.row_count as f32 / list_count as f32;
-        let mut base_count = budget.list_count as f32;
-        if budget.round == ProbeRound::Second {
-            let min_count = MIN_CODE_BUDGET * row_share / entries_per_list;
-            base_count = min_count.max(HARD_QUERY_FACTOR * base_count);
-        }
-        base_count *= effort_factor;
+        let entries_per_list = self.get_entries_per_list();
+        let base_count = self.count_base_lists(budget, effort_factor, row_share);
         let max_step_count = MIN_STEP_LIST_COUNT.max((STEP_ENTRY_COUNT / entries_per_list) as _);
 
         let may_converge = row_share >= MIN_CONVERGING_SHARE && budget.round != ProbeRound::Second;
@@ -154,11 +197,30 @@ impl Prober<'_, '_> {
             let accepted_fraction = (1.0 - self.get_rejected_fraction())
                 .max(((self.scanner.filter_call_count + 1) as f32).recip());
             let selectivity = self.scanner.sources.get_selectivity() * accepted_fraction;
-            let planned_count =
+            let mut planned_count =
                 count_planned_lists(base_count, merged_limit, selectivity).min(list_count);
             let expected_code_count = planned_count as f32 * entries_per_list * selectivity;
             let code_count = self.run_reader.count_entries() as f32 * accepted_fraction;
-            let missing_code_count = MAX_CODE_FACTOR * expected_code_count - code_count;
+            let mut max_code_count = MAX_CODE_FACTOR * expected_code_count;
+            let is_estimate_probed = probe_count >= planned_count;
+            if let Some(measured) = self
+                .measure_selectivity()
+                .filter(|&measured| measured > 0.0)
+            {
+                // Dense matches need as many codes as a filter with their density everywhere.
+                let min_count =
+                    count_planned_codes(base_count, merged_limit, measured, entries_per_list);
+                max_code_count = max_code_count.max(min_count);
+                if is_estimate_probed && measured < MIN_EVEN_CODE_FRACTION * selectivity {
+                    let selectivity = measured / MIN_EVEN_CODE_FRACTION;
+                    planned_count =
+                        count_planned_lists(base_count, merged_limit, selectivity).min(list_count);
+                }
+            }
+            if (is_estimate_probed || self.scanner.filter.is_some()) && self.lacks_matches() {
+                return Ok(ProbeOutcome::Displaced);
+            }
+            let missing_code_count = max_code_count - code_count;
             let is_planned = probe_count < planned_count;
             // The first step hardly exceeds the codes, even if all its entries match.
             let fitting_count = match probe_count {
@@ -212,15 +274,24 @@ impl Prober<'_, '_> {
                 self.scanner.scan_queued_entries();
             }
         }
+        self.finish_round(find_own_list, Self::is_query_distant);
+        Ok(ProbeOutcome::Complete)
+    }
+
+    /// Scans the remaining entries, and marks the pool for `choose_next_round`.
+    pub(super) fn finish_round(
+        &mut self,
+        find_own_list: impl FnOnce() -> ScoredList,
+        is_distant: fn(&mut Self) -> bool,
+    ) {
         self.scanner.scan_queued_entries();
         let probe_count = self.scanner.probe_table.probes.len();
         let late_probes = self.run_reader.find_median_probe().max(1)..probe_count;
         self.scanner.pool.prune_estimates();
         self.scan_unranked_lists(find_own_list);
-        if probe_count < list_count {
+        if probe_count < self.scanner.codebook.get_list_count() {
             self.scanner.pool.late_probes = late_probes;
-            self.scanner.pool.is_distant = self.is_query_distant();
+            self.scanner.pool.is_distant = is_distant(self);
         }
-        Ok(ProbeOutcome::Complete)
     }
 }

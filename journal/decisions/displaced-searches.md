@@ -1,0 +1,27 @@
+# Searches whose filter excludes the neighborhood of the query
+
+## Problem
+
+See [the bug](../bugs/search/distant-filter-without-hits.md). A probe budget assumed that matches are spread evenly over the lists, at the estimated selectivity.
+A category contradicts the first assumption. Multi-valued fields, overlapping `should` conditions and correlated `must` conditions contradict the second.
+
+## Rule
+
+1. A round measures the density of its matches. Dense ones get at least the codes of a filter with that density everywhere, so an underestimate cannot end it early.
+   If it found less than 0.8 of the expected matches, it probes the lists of the measured selectivity.
+2. It starts over if it has fewer than `limit` rows, less than 0.4 of at least 50 expected matches, or most codes from a partly probed tier.
+3. It then takes the groups of lists in rank order, sweeps the contiguous entries of each through the filter's columns, and ranks only the lists with a match, by exact score.
+   It scans three times the codes of rule 1, and marks late and distant rows like any round. A converging round grows while late rows appear, up to its 10 million codes.
+   Whenever a scan of all matches is estimated to cost less, it does that instead.
+4. A lazy filter shows no list's matches. It is materialized if it accepts less than a tenth of its estimate, or if rule 2 applies.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Only continue until `limit` rows | Not built. It ends the empty results, but returns the first lists of a tier by id, so the recall stays near 0.8. |
+| End only at the end of a tier | Not built. A tier of a million lists has up to 125,000 of them. |
+| Count the matches of all lists through the probing code, and rank those with any | A prototype reached 0.98, but takes 120 ns per list: 0.1 s per shard and round with a million lists. |
+| Skip only the groups without a match | Rejected by calculation: one stray match in 10,000 points puts one in almost every group. |
+| Sweep groups in rank order, and attribute the matches to lists (chosen) | A group without a match costs only its columns. The ranker needs no group beyond its usual surplus. |
+| Continue with the rows of the first attempt | Not built. Its arbitrary lists would take the early probe indexes, on which the late rows depend. The discarded work is at most one round. |
