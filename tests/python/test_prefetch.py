@@ -170,21 +170,29 @@ def test_large_group_does_not_displace_other_groups(client: QdrantClient, name: 
         assert [hit.payload for hit in hits] == [{"price": hit.id} for hit in hits]
 
 
-def test_grouped_formula_of_a_fusion_keeps_its_value(client: QdrantClient, name: str) -> None:
+@pytest.mark.parametrize("outer_formula_count", [0, 1, 2])
+def test_grouped_formula_of_a_fusion_keeps_its_value(
+    client: QdrantClient, name: str, outer_formula_count: int
+) -> None:
     client.create_collection(name, models.VectorParams(size=1, distance="Dot"))
     ids = list(range(120))
     payloads = [{"brand": point_id // 40, "boost": point_id // 40 * 10} for point_id in ids]
     vectors = [[1000 - point_id] for point_id in ids]
     client.upsert(name, models.Batch(ids=ids, vectors=vectors, payloads=payloads))
     inner = models.Prefetch(query=[1.0], limit=3)
-    fused = models.Prefetch(prefetch=inner, query=RANK_FUSION, limit=3)
+    prefetch = models.Prefetch(prefetch=inner, query=RANK_FUSION, limit=3)
     formula = models.FormulaQuery(formula=models.SumExpression(sum=["$score", "boost"]))
+    for _ in range(outer_formula_count):
+        prefetch = models.Prefetch(prefetch=prefetch, query=formula, limit=3)
+        formula = models.FormulaQuery(formula="$score")
     groups = client.query_points_groups(
-        name, "brand", formula, prefetch=fused, limit=3, group_size=2, with_payload=True
+        name, "brand", formula, prefetch=prefetch, limit=3, group_size=2, with_payload=True
     ).groups
     assert [group.id for group in groups] == [2, 1, 0]
     for group in groups:
         assert all(0 < hit.score - hit.payload["boost"] <= 0.5 for hit in group.hits), group
+    # The fused scores of later passes stay below those of the first.
+    assert groups[0].hits[0].score - 20 < groups[2].hits[0].score
 
 
 def test_samples_vary_and_cover_all_matches(client: QdrantClient, name: str) -> None:

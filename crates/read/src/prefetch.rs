@@ -10,61 +10,72 @@ use liveshard_model::{
 use liveshard_query::{
     estimate_copy_bytes, fuse_rankings, rank_by_formula, reserve_parsing_memory,
 };
-use liveshard_routing::CollectionResult;
+use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::{
-    Pool, Runtime,
+    Pool,
     request_scope::{announce_cost, reserve_temporary_memory},
 };
+
+use crate::{queries::execute_stages, query_executor::QueryExecutor};
 
 /// The approximate cost of one term of a formula for one hit.
 const TERM_COST_NS: f64 = 50.0;
 /// The approximate cost of one term per byte of a payload, of which most terms read a small part.
 const BYTE_COST_NS: f64 = 0.1;
 
-/// The lowest score of each fused ranking in the earlier passes of a grouped query, by the ranking's
-/// index. The ranks of each pass start at 0, but its hits rank below those of earlier passes.
+/// What one stage of a grouped query keeps between its passes. The ranks of a fusion start at 0 in each
+/// pass, but its hits rank below those of earlier passes.
 #[derive(Default)]
-pub(crate) struct ScoreCeilings(BTreeMap<usize, f32>);
+pub(crate) struct ScoreCeilings {
+    /// The lowest score of each fused ranking in the earlier passes, by the ranking's index.
+    lowest_scores: BTreeMap<usize, f32>,
+    /// Those of the prefetches of a formula that are formulas, by their indexes.
+    formulas: StageCeilings,
+}
+
+pub(crate) type StageCeilings = BTreeMap<usize, ScoreCeilings>;
 
 impl ScoreCeilings {
     fn cap_scores(&mut self, ranking_index: usize, hits: &mut [ScoredRecord]) {
-        if let Some(mut previous_score) = self.0.get(&ranking_index).copied() {
+        if let Some(mut previous_score) = self.lowest_scores.get(&ranking_index).copied() {
             for hit in &mut *hits {
                 hit.score = hit.score.min(previous_score.next_down()).max(f32::MIN);
                 previous_score = hit.score;
             }
         }
-        self.0
-            .extend(hits.last().map(|hit| (ranking_index, hit.score)));
-    }
-}
-
-/// Whether the score of a hit depends on the other hits of the prefetches.
-fn has_relative_scores(query: &QueryRequest) -> bool {
-    match query.target {
-        QueryTarget::Fusion(_) => true,
-        QueryTarget::Formula(_) => query.prefetches.iter().any(has_relative_scores),
-        _ => false,
+        (self.lowest_scores).extend(hits.last().map(|hit| (ranking_index, hit.score)));
     }
 }
 
 /// Executes and removes the prefetches of `request`. For a fusion or a formula, returns all hits
 /// that meet the score threshold, best first. Otherwise restricts `request` to the prefetched points.
-pub(crate) async fn combine_prefetches<F>(
-    runtime: &Runtime,
+pub(crate) async fn combine_prefetches(
+    executor: &QueryExecutor,
+    resolved: &ResolvedCollection,
     request: &mut QueryRequest,
     ceilings: &mut ScoreCeilings,
-    execute_stages: impl FnOnce(Vec<QueryRequest>) -> F,
-) -> CollectionResult<Option<Vec<ScoredRecord>>>
-where
-    F: Future<Output = CollectionResult<Vec<Vec<ScoredRecord>>>>,
-{
+) -> CollectionResult<Option<Vec<ScoredRecord>>> {
+    let runtime = &executor.reader.runtime;
     let inherited_bytes = estimate_copy_bytes(&request.filter, &request.projection);
     let byte_count = request.prefetches.len() * inherited_bytes + estimate_prefetch_bytes(request);
     let _copies = reserve_temporary_memory(byte_count).await?;
     let filters = Vec::from_iter(request.prefetches.iter().map(build_stage_filter));
-    let is_fused = Vec::from_iter(request.prefetches.iter().map(has_relative_scores));
-    let mut rankings = execute_stages(take_prefetches(request)).await?;
+    let stages = take_prefetches(request);
+    let is_fused = Vec::from_iter(
+        stages
+            .iter()
+            .map(|stage| matches!(stage.target, QueryTarget::Fusion(_))),
+    );
+    // Any other target ranks its inputs within one pass, so a cap on those would only distort them.
+    if matches!(request.target, QueryTarget::Formula(_)) {
+        for (index, stage) in stages.iter().enumerate() {
+            if matches!(stage.target, QueryTarget::Formula(_)) {
+                ceilings.formulas.entry(index).or_default();
+            }
+        }
+    }
+    let mut rankings =
+        execute_stages(executor, resolved, stages, false, &mut ceilings.formulas).await?;
     let hit_count: usize = rankings.iter().map(Vec::len).sum();
     let score_bytes = hit_count * rankings.len() * size_of::<Option<f32>>();
     let _scores = reserve_temporary_memory(score_bytes).await?;

@@ -24,7 +24,7 @@ use crate::{
     joined_hits::{HitVersions, JoinedHits},
     mmr::MmrReranking,
     operations::{OrderPoints, Sample, SearchByExamples},
-    prefetch::{ScoreCeilings, combine_prefetches},
+    prefetch::{ScoreCeilings, StageCeilings, combine_prefetches},
     query_executor::QueryExecutor,
     request_memory::release_memory_above,
     requests::{read_page, retrieve_points},
@@ -102,6 +102,24 @@ pub(crate) async fn execute_queries(
     requests: Vec<QueryRequest>,
     is_paged: bool,
 ) -> CollectionResult<Vec<Vec<ScoredRecord>>> {
+    execute_stages(
+        executor,
+        resolved,
+        requests,
+        is_paged,
+        &mut StageCeilings::new(),
+    )
+    .await
+}
+
+/// Like `execute_queries`. `ceilings` has the state of those requests that keep one between passes.
+pub(crate) async fn execute_stages(
+    executor: &QueryExecutor,
+    resolved: &ResolvedCollection,
+    requests: Vec<QueryRequest>,
+    is_paged: bool,
+    ceilings: &mut StageCeilings,
+) -> CollectionResult<Vec<Vec<ScoredRecord>>> {
     let mut results = vec![Vec::new(); requests.len()];
     let (config, result_size) = (&resolved.collection.config, ResultSize::default());
     let hit_count = requests.iter().map(|request| request.limit).sum();
@@ -119,7 +137,9 @@ pub(crate) async fn execute_queries(
                 executor,
                 resolved,
                 &mut request,
-                &mut ScoreCeilings::default(),
+                ceilings
+                    .get_mut(&index)
+                    .unwrap_or(&mut ScoreCeilings::default()),
             )
             .await?
         {
@@ -279,13 +299,7 @@ pub(crate) fn execute_prefetches<'a>(
     request: &'a mut QueryRequest,
     ceilings: &'a mut ScoreCeilings,
 ) -> BoxFuture<'a, CollectionResult<Option<Vec<ScoredRecord>>>> {
-    let execute_stages = |stages| execute_queries(executor, resolved, stages, false);
-    Box::pin(combine_prefetches(
-        &executor.reader.runtime,
-        request,
-        ceilings,
-        execute_stages,
-    ))
+    Box::pin(combine_prefetches(executor, resolved, request, ceilings))
 }
 
 fn create_searches(
