@@ -19,8 +19,10 @@ use tokio::time::Instant;
 
 use crate::{
     manager::CodebookManager,
+    pending_budgets::PendingBudgets,
     recall::{LIMIT, RecallProbe, collect_stored_queries, store_recall},
     schedule::WriteCounters,
+    stored_filters::add_stored_filters,
 };
 
 /// A budget rises to the first of these, and falls only if it still reaches the second. The margin above
@@ -42,15 +44,16 @@ const MAX_DOUBLING_RECALL: f32 = 0.93;
 /// The reference search has the second round of a budget this many times as large.
 const REFERENCE_FACTOR: u32 = 4;
 
-/// As multiples of the budget of stored vectors: the budgets until queries are sampled, and the largest
-/// that clients' queries can cause.
+/// As multiples of the budget of stored vectors: the lowest budgets until queries are sampled, and the
+/// largest that clients' queries can cause. A codebook starts with the largest, because a collection
+/// without writes keeps its budget.
 const UNSAMPLED_FACTORS: [u32; 2] = [3, 4];
 const MAX_SAMPLED_FACTOR: u32 = 6;
 
 /// A codebook no longer fits the data once stored vectors need this many times their first budget.
 const MAX_BUDGET_GROWTH_FACTOR: u32 = 3;
 
-/// A collection is not green before the first calibration of a codebook, and its searches cost up to three
+/// A collection is not green before the first calibration of a codebook, and its searches cost up to six
 /// times too much before the first one on sampled queries. Both run up to this many searches at once.
 const MAX_FIRST_CONCURRENCY: usize = 16;
 
@@ -89,15 +92,15 @@ pub(crate) struct Calibration {
     codebook_hash: Option<ContentHash>,
     next_check_time: Option<Instant>,
     next_calibration_time: Option<Instant>,
-    /// At the previous check, and at the last calibration unless queries have been sampled since.
-    checked_counters: WriteCounters,
+    /// At the last calibration, unless queries have been sampled since.
     calibrated_counters: Option<WriteCounters>,
     /// The latest sampled queries without a filter, and with one.
     queries: [VecDeque<SampledQuery>; 2],
     /// The first and the latest budget of stored vectors.
     stored_list_counts: Option<(u32, u32)>,
-    /// Waits for the next write, so that the pages of an unchanged collection stay stable.
-    pending_budgets: Option<ProbeBudgets>,
+    /// The result of a calibration until the next check. Only a write after that check publishes it, so
+    /// that a calibration which outlasts the last write changes no page.
+    new_budgets: Option<ProbeBudgets>,
 }
 
 impl Calibration {
@@ -116,6 +119,10 @@ impl Calibration {
             .is_some_and(|(first, latest)| latest >= MAX_BUDGET_GROWTH_FACTOR * first)
     }
 
+    pub fn has_new_budgets(&self) -> bool {
+        self.new_budgets.is_some()
+    }
+
     /// Calibrates if that is due, and publishes a new budget.
     pub async fn check_budgets(
         &mut self,
@@ -125,14 +132,15 @@ impl Calibration {
         counters: WriteCounters,
     ) -> CollectionResult<()> {
         let published = collection.probe_budgets.get(vector_name).copied();
-        let is_written = std::mem::replace(&mut self.checked_counters, counters) != counters;
         let codebook_hash = collection.codebooks[vector_name].hash;
         if self.codebook_hash.replace(codebook_hash) != Some(codebook_hash) {
             self.reset_budgets();
         }
         let is_first = published.is_none_or(|old| old.codebook_hash != codebook_hash);
-        if self.pending_budgets.is_some() && (is_written || is_first) {
-            return self.publish_budgets(manager, collection, vector_name).await;
+        if let Some(budgets) =
+            self.find_due_budgets(manager, collection, vector_name, counters, is_first)
+        {
+            return publish_budgets(manager, collection, vector_name, budgets).await;
         }
         let start_time = Instant::now();
         let is_reached = |time: Option<Instant>| time.is_none_or(|time| start_time >= time);
@@ -169,27 +177,37 @@ impl Calibration {
         }
         // A failure may be due to overload, which an immediate retry would add to.
         self.next_check_time = Some(Instant::now() + CHECK_INTERVAL.max(start_time.elapsed()));
-        if is_first && result.is_ok() {
-            result = self.publish_budgets(manager, collection, vector_name).await;
+        if is_first
+            && let Some(budgets) =
+                self.find_due_budgets(manager, collection, vector_name, counters, true)
+        {
+            result = publish_budgets(manager, collection, vector_name, budgets).await;
         }
         result
     }
 
-    async fn publish_budgets(
+    /// Makes `new_budgets` pending, and returns the pending ones if they are to be published now.
+    fn find_due_budgets(
         &mut self,
         manager: &CodebookManager,
         collection: &Collection,
         vector_name: &VectorName,
-    ) -> CollectionResult<()> {
-        if let Some(budgets) = self.pending_budgets
-            && collection.probe_budgets.get(vector_name) != Some(&budgets)
-        {
-            let command = collection.build_budget_command(vector_name, Some(budgets));
-            manager.cluster.submit_command(command).await?;
-            tracing::info!(collection_id = %collection.id, ?vector_name, list_counts = ?budgets.list_counts, "published a probe budget");
+        counters: WriteCounters,
+        is_first: bool,
+    ) -> Option<ProbeBudgets> {
+        let mut collections = manager.pending_budgets.lock();
+        let names = collections.entry(collection.id).or_default();
+        if let Some(budgets) = self.new_budgets.take() {
+            let counters = Some(counters);
+            names.insert(vector_name.clone(), PendingBudgets { budgets, counters });
         }
-        self.pending_budgets = None;
-        Ok(())
+        let pending = (names.get_mut(vector_name))
+            .filter(|pending| Some(pending.budgets.codebook_hash) == self.codebook_hash)?;
+        pending
+            .counters
+            .take_if(|previous| is_first || *previous != counters);
+        let is_published = collection.probe_budgets.get(vector_name) == Some(&pending.budgets);
+        (pending.counters.is_none() && !is_published).then_some(pending.budgets)
     }
 
     fn count_sampled_kinds(&self) -> usize {
@@ -230,8 +248,8 @@ impl Calibration {
         new_count
     }
 
-    /// Sets `pending_budgets`, and stores the lowest recall of a kind of query at the budget in effect.
-    /// Unless `is_due`, stored vectors keep their budget.
+    /// Sets `new_budgets`, and stores the lowest recall of a kind of query at the budget in effect.
+    /// Stored vectors stand in for a kind that has too few sampled queries. Unless `is_due`, stored vectors keep their budget.
     async fn calibrate_budgets(
         &mut self,
         manager: &CodebookManager,
@@ -275,38 +293,53 @@ impl Calibration {
         self.stored_list_counts = Some((first_count.unwrap_or(stored_count), stored_count));
 
         let mut list_counts = UNSAMPLED_FACTORS.map(|factor| factor * stored_count);
-        let mut sampled_recall = None::<f32>;
+        let (max_count, mut lowest_recall) = (MAX_SAMPLED_FACTOR * stored_count, 1.0_f32);
+        let filtered_queries = match self.queries[1].len() < MIN_QUERY_COUNT {
+            true => {
+                let queries = &stored_queries[..stored_queries.len().min(MIN_QUERY_COUNT)];
+                add_stored_filters(manager, collection, vector_name, queries).await?
+            }
+            false => Vec::new(),
+        };
+        let mut substitutes = [stored_benchmark, create_benchmark(&filtered_queries, 0)];
         for (index, queries) in self.queries.iter_mut().enumerate() {
             if queries.len() < MIN_QUERY_COUNT {
                 // Another trainer may have calibrated the published budget on sampled queries.
-                let published_count = published.map_or(0, |budgets| budgets.list_counts[index]);
-                list_counts[index] =
-                    published_count.clamp(list_counts[index], MAX_SAMPLED_FACTOR * stored_count);
+                let list_count = published.map_or(max_count, |budgets| budgets.list_counts[index]);
+                list_counts[index] = list_count.clamp(list_counts[index], max_count);
+                let recall =
+                    (substitutes[index].measure_recall(list_count, ProbeRound::All)).await?;
+                lowest_recall = lowest_recall.min(recall);
                 continue;
             }
             let mut benchmark = create_benchmark(queries.make_contiguous(), 0);
             let start_count = published.map_or(list_counts[index], |old| old.list_counts[index]);
-            let range = (stored_count, MAX_SAMPLED_FACTOR * stored_count);
+            let range = (stored_count, max_count);
             list_counts[index] = benchmark.find_list_count(start_count, range).await?;
             let list_count = published.map_or(list_counts[index], |_| start_count);
             let recall = (benchmark.measure_recall(list_count, ProbeRound::All)).await?;
-            sampled_recall = Some(recall.min(sampled_recall.unwrap_or(1.0)));
+            lowest_recall = lowest_recall.min(recall);
         }
-        let recall = match sampled_recall {
-            Some(recall) => recall,
-            None => {
-                let list_count = published.map_or(list_counts[0], |old| old.list_counts[0]);
-                (stored_benchmark.measure_recall(list_count, ProbeRound::All)).await?
-            }
-        };
-        store_recall(manager, collection, vector_name, recall);
-        self.pending_budgets = Some(ProbeBudgets {
+        store_recall(manager, collection, vector_name, lowest_recall);
+        self.new_budgets = Some(ProbeBudgets {
             codebook_hash: codebook.hash,
             trained_vector_count: codebook.trained_vector_count,
             list_counts,
         });
         Ok(())
     }
+}
+
+async fn publish_budgets(
+    manager: &CodebookManager,
+    collection: &Collection,
+    vector_name: &VectorName,
+    budgets: ProbeBudgets,
+) -> CollectionResult<()> {
+    let command = collection.build_budget_command(vector_name, Some(budgets));
+    manager.cluster.submit_command(command).await?;
+    tracing::info!(collection_id = %collection.id, ?vector_name, list_counts = ?budgets.list_counts, "published a probe budget");
+    Ok(())
 }
 
 /// Queries, and their results in a much deeper search.

@@ -8,14 +8,17 @@ mod distribution;
 mod encoding;
 mod manager;
 mod miss_counts;
+mod pending_budgets;
 mod recall;
 mod sampling;
 mod schedule;
+mod stored_filters;
 mod tasks;
 mod training;
 
 pub use encoding::encode_points;
 pub use manager::{CodebookManager, CodebookOptions};
+pub use pending_budgets::has_due_budget;
 pub use recall::collect_estimated_recalls;
 pub use tasks::start_codebook_tasks;
 pub use training::requires_resized_codebook;

@@ -12,6 +12,8 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
 
+use crate::pending_budgets::PendingBudgets;
+
 /// Without a budget, each node of a search converges by itself. With many of them, a budget therefore
 /// halves the scans of a smaller collection too. See `journal/decisions/compact-plans.md`.
 const MIN_WIDE_BUDGETED_VECTOR_COUNT: u64 = 100_000;
@@ -50,6 +52,8 @@ pub struct CodebookManager {
     pub(crate) options: CodebookOptions,
     /// Has an entry only while this node is the collection's trainer.
     pub(crate) measured_recalls: Mutex<BTreeMap<CollectionId, Measurements>>,
+    /// Likewise.
+    pub(crate) pending_budgets: Mutex<BTreeMap<CollectionId, BTreeMap<VectorName, PendingBudgets>>>,
 }
 
 impl CodebookManager {
@@ -66,6 +70,7 @@ impl CodebookManager {
     ) -> Arc<Self> {
         Arc::new(Self {
             measured_recalls: Mutex::default(),
+            pending_budgets: Mutex::default(),
             runtime,
             transport,
             cluster,

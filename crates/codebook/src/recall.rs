@@ -19,37 +19,45 @@ use crate::{
     sampling::{collect_sample, run_on_vector},
 };
 
-const TARGET_RECALL: f32 = 0.95;
+pub(crate) const TARGET_RECALL: f32 = 0.95;
 
 /// A codebook no longer fits the data once it misses this many times the neighbors of its baseline.
 /// From `TARGET_RECALL`, that is a recall of 0.91.
 const MAX_MISS_GROWTH_FACTOR: f32 = 1.8;
 
 const QUERY_COUNT: usize = 64;
+/// Retraining is expensive, so this many queries must confirm a low recall.
+const CONFIRMING_QUERY_COUNT: usize = 256;
 pub(crate) const LIMIT: usize = 10;
 
 /// Up to this many vectors, results are compared with exact ones. Above, with a scan of all codes:
 /// probing more lists in the same order would miss the same neighbors.
 const MAX_EXACT_VECTOR_COUNT: u64 = 10_000;
 
-/// The recall that a new codebook is expected to reach. It is below `TARGET_RECALL` only after a
-/// training for low recall has not reached that, so that such a training is not repeated in vain.
-#[derive(Clone, Copy)]
-pub(crate) struct RecallBaseline(pub f32);
-
-impl Default for RecallBaseline {
-    fn default() -> Self {
-        Self(TARGET_RECALL)
-    }
+/// The recall that a new codebook is expected to reach.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum RecallBaseline {
+    /// The codebook is from another trainer or from a restore. Its centroids cannot be verified, so it
+    /// must reach `TARGET_RECALL`.
+    #[default]
+    Unverified,
+    /// The value is below `TARGET_RECALL` only after a training for low recall has not reached that, so
+    /// that such a training is not repeated in vain.
+    Trained(f32),
 }
 
 impl RecallBaseline {
     pub fn is_training_due(self, recall: f32) -> bool {
-        1.0 - recall > MAX_MISS_GROWTH_FACTOR * (1.0 - self.0)
+        match self {
+            Self::Unverified => recall < TARGET_RECALL,
+            Self::Trained(baseline) => 1.0 - recall > MAX_MISS_GROWTH_FACTOR * (1.0 - baseline),
+        }
     }
 
     pub fn record_recall(&mut self, recall: f32) {
-        self.0 = self.0.max(recall.min(TARGET_RECALL));
+        if let Self::Trained(baseline) = self {
+            *baseline = baseline.max(recall.min(TARGET_RECALL));
+        }
     }
 }
 
@@ -104,11 +112,13 @@ pub(crate) async fn refresh_recall(
     collection: &Arc<Collection>,
     vector_name: &VectorName,
     vector_count: u64,
+    baseline: RecallBaseline,
 ) -> CollectionResult<f32> {
-    let mut recall = measure_recall(manager, collection, vector_name, vector_count).await?;
-    // Retraining is expensive, so one unlucky sample must not cause it.
-    if RecallBaseline::default().is_training_due(recall) {
-        recall = recall.max(measure_recall(manager, collection, vector_name, vector_count).await?);
+    let measure_queries =
+        |query_count| measure_recall(manager, collection, vector_name, vector_count, query_count);
+    let mut recall = measure_queries(QUERY_COUNT).await?;
+    if baseline.is_training_due(recall) {
+        recall = measure_queries(CONFIRMING_QUERY_COUNT).await?;
     }
     store_recall(manager, collection, vector_name, recall);
     Ok(recall)
@@ -134,6 +144,7 @@ async fn measure_recall(
     collection: &Arc<Collection>,
     vector_name: &VectorName,
     vector_count: u64,
+    query_count: usize,
 ) -> CollectionResult<f32> {
     let params = collection.config.vectors[vector_name];
     let reference_effort = if vector_count <= MAX_EXACT_VECTOR_COUNT {
@@ -149,7 +160,7 @@ async fn measure_recall(
         own_hit_count: 1,
         concurrency: 1,
     };
-    let queries = collect_stored_queries(manager, collection, vector_name, QUERY_COUNT).await?;
+    let queries = collect_stored_queries(manager, collection, vector_name, query_count).await?;
     let thresholds = probe.find_thresholds(&queries, reference_effort).await?;
     (probe.measure_recall(&queries, &thresholds, SearchEffort::Default)).await
 }
@@ -210,8 +221,15 @@ impl RecallProbe<'_> {
         let results = (self.search_queries(&queries, effort, injected_miss_count)).await?;
         let mut miss_counts = MissCounts::default();
         for ((query, similarities), threshold) in queries.iter().zip(results).zip(thresholds) {
-            let worse_hits = similarities.iter().filter(|&&value| value < threshold);
-            miss_counts.add_search(&query.filter, worse_hits.count().min(neighbor_count));
+            // A hit that a short result lacks is a miss too.
+            let found_count = similarities
+                .iter()
+                .filter(|&&value| value >= threshold)
+                .count();
+            miss_counts.add_search(
+                &query.filter,
+                (self.limit - found_count).min(neighbor_count),
+            );
         }
         Ok(miss_counts.compute_recall(neighbor_count))
     }

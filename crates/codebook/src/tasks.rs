@@ -4,14 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
     calibration::register_sample_handler, distribution::fetch_missing_codebooks,
-    manager::CodebookManager, recall::register_recall_handler, sampling::SampleVectors,
-    training::run_trainer,
+    manager::CodebookManager, pending_budgets::register_budget_handler,
+    recall::register_recall_handler, sampling::SampleVectors, training::run_trainer,
 };
 
 pub fn start_codebook_tasks(manager: &Arc<CodebookManager>) {
     manager.reader.register_operation::<SampleVectors>();
     register_recall_handler(manager);
     register_sample_handler(manager);
+    register_budget_handler(manager);
     manager
         .runtime
         .spawn_task(fetch_missing_codebooks(manager.clone()))
@@ -53,6 +54,8 @@ async fn supervise_trainers(manager: Arc<CodebookManager>) {
         manager
             .measured_recalls
             .lock()
+            .retain(|collection_id, _| trainers.contains_key(collection_id));
+        (manager.pending_budgets.lock())
             .retain(|collection_id, _| trainers.contains_key(collection_id));
         (manager.executor.query_samples).retain_vectors(|collection_id, vector_name| {
             (map.collections.get(&collection_id))

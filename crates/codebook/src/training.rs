@@ -12,7 +12,6 @@ use liveshard_index::{
 };
 use liveshard_model::{ClusterVersion, CollectionId, Error, MapVersion, VectorName};
 use liveshard_read::read_statistics;
-use liveshard_replica::ShardReplica;
 use liveshard_routing::{CollectionResult, get_codebook, get_local_replica};
 use liveshard_runtime::{MemoryCharge, Pool, Runtime};
 use liveshard_shard_map::{CodebookInfo, Collection};
@@ -22,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     calibration::Calibration,
     manager::CodebookManager,
-    recall::{RecallBaseline, refresh_recall},
+    recall::{RecallBaseline, TARGET_RECALL, refresh_recall},
     sampling::{collect_sample, compute_sampling_bytes, sample_vectors, stream_large_sample},
     schedule::{CheckSchedule, WriteCounters},
 };
@@ -91,14 +90,11 @@ pub(crate) async fn run_trainer(manager: Arc<CodebookManager>, collection_id: Co
             trainer.last_growths.clear();
             trainer.schedules.clear();
         }
-        let first_replica = get_local_replica(&manager.reconciler, collection.shards[0].key);
-        let Some(written_counts) = first_replica
-            .filter(|replica| replica.get_group().get_status().is_leader)
-            .map(|replica| get_written_counts(&replica))
-        else {
+        let Some(written_counts) = get_written_counts(&manager, &collection) else {
             trainer.missing_since.clear();
             trainer.schedules.clear();
             manager.measured_recalls.lock().remove(&collection_id);
+            manager.pending_budgets.lock().remove(&collection_id);
             continue;
         };
         if let Err(error) = trainer.check_codebooks(&collection, &written_counts).await {
@@ -107,12 +103,25 @@ pub(crate) async fn run_trainer(manager: Arc<CodebookManager>, collection_id: Co
     }
 }
 
-fn get_written_counts(replica: &ShardReplica) -> BTreeMap<VectorName, u64> {
-    let view = replica.get_store().load_view();
-    let columns = view.iterate_vector_columns();
-    columns
-        .map(|column| (column.get_name().into(), column.get_written_count()))
-        .collect()
+/// Returns the `WriteCounters::written_count` of each vector name, or `None` unless this node is the trainer.
+pub(crate) fn get_written_counts(
+    manager: &CodebookManager,
+    collection: &Collection,
+) -> Option<BTreeMap<VectorName, u64>> {
+    let replica = get_local_replica(&manager.reconciler, collection.shards[0].key)
+        .filter(|replica| replica.get_group().get_status().is_leader)?;
+    let (view, shard_count) = (
+        replica.get_store().load_view(),
+        collection.shards.len() as u64,
+    );
+    // Ids are hashed to shards, so the first shard receives its share of any writes.
+    let counts = (view.iterate_vector_columns()).map(|column| {
+        (
+            column.get_name().into(),
+            column.get_written_count() * shard_count,
+        )
+    });
+    Some(counts.collect())
 }
 
 struct Trainer<'a> {
@@ -176,10 +185,7 @@ impl Trainer<'_> {
                         .is_some_and(|params| params.is_single_dense())
             })
         {
-            // Ids are hashed to shards, so the first shard receives its share of any writes.
-            let written_count = written_counts
-                .get(vector_name)
-                .map_or(0, |count| count * collection.shards.len() as u64);
+            let written_count = written_counts.get(vector_name).copied().unwrap_or(0);
             let counters = WriteCounters {
                 vector_count,
                 written_count,
@@ -230,7 +236,7 @@ impl Trainer<'_> {
         // Searches scan all vectors under an inconsistent codebook, so their recall does not show it.
         is_due |= schedules.drift.is_due(counters)
             && (codebook.iter()).any(|stored| !stored.get_codebook().is_consistent());
-        let mut next_baseline = RecallBaseline::default();
+        let mut next_baseline = RecallBaseline::Trained(TARGET_RECALL);
         if !is_due && let Some(codebook) = codebook {
             // Fewer vectors than a first codebook requires are cheap to scan under any codebook.
             if schedules.drift.is_due(counters) && is_training_due(vector_count, None) {
@@ -244,8 +250,13 @@ impl Trainer<'_> {
                 let calibration = &mut schedules.calibration;
                 (calibration.check_budgets(manager, collection, vector_name, counters)).await?;
                 is_due = calibration.is_training_due();
+                if calibration.has_new_budgets() {
+                    self.check_interval = MIN_CHECK_INTERVAL;
+                }
             } else if !is_due && schedules.recall.is_due(counters) {
-                let result = refresh_recall(manager, collection, vector_name, vector_count).await;
+                let baseline = schedules.recall_baseline;
+                let result =
+                    refresh_recall(manager, collection, vector_name, vector_count, baseline).await;
                 // A failure may be due to overload, which an immediate retry would add to.
                 schedules
                     .recall
@@ -253,7 +264,7 @@ impl Trainer<'_> {
                 let recall = result?;
                 is_due = schedules.recall_baseline.is_training_due(recall);
                 schedules.recall_baseline.record_recall(recall);
-                next_baseline = RecallBaseline(recall);
+                next_baseline = RecallBaseline::Trained(recall);
             }
         }
         if is_due {

@@ -38,15 +38,27 @@ pub(crate) fn apply_probe_budget(
 ) {
     let request = &requests[0];
     let list_count = collection.find_probe_list_count(&request.vector_name, &request.filter);
-    let (SearchEffort::Default | SearchEffort::Scaled(_), Some(list_count)) =
+    let (SearchEffort::Default | SearchEffort::Scaled(_), Some(mut list_count)) =
         (request.effort, list_count)
     else {
         return;
     };
     let (percent, round) = (request.effort.get_percent(), ProbeRound::All);
-    // Calibration repeats each sampled search, which must therefore read no payloads.
-    if percent == 100 && is_indexed(&request.filter, &collection.config.payload_schema) {
-        (executor.query_samples).record_search(&executor.reader.runtime, collection.id, request);
+    let runtime = &executor.reader.runtime;
+    // Calibration repeats each sampled search, which must therefore scan no payloads.
+    if uses_indexes(
+        &request.filter,
+        &collection.config.payload_schema,
+        is_served_by_index,
+    ) {
+        if percent == 100 {
+            (executor.query_samples).record_search(runtime, collection.id, request);
+        }
+    } else if runtime.get_cluster_version() >= ClusterVersion::V5 {
+        // The index ranks rows without such conditions, and the filtered budget is not calibrated for that.
+        let unfiltered_count =
+            collection.find_probe_list_count(&request.vector_name, &Filter::default());
+        list_count = list_count.max(unfiltered_count.unwrap_or(0));
     }
     for request in requests {
         request.effort = SearchEffort::Budgeted(percent, ProbeBudget { list_count, round });
@@ -81,7 +93,14 @@ pub(crate) async fn plan_page(
     let planner = create_planner(executor, collection, deepest).await?;
     let probe_plan = planner.as_ref().map(ProbePlanner::plan_probes);
     let sends_vector = node_count <= MAX_SINGLE_PHASE_NODE_COUNT;
-    let merge = PageMerge::new(requests, collection.shards.len(), probe_plan, sends_vector);
+    let version = executor.reader.runtime.get_cluster_version();
+    let merge = PageMerge::new(
+        requests,
+        collection.shards.len(),
+        probe_plan,
+        sends_vector,
+        version,
+    );
     Ok(merge.with_planner(planner.map(|planner| Box::new(planner) as _)))
 }
 
@@ -101,14 +120,15 @@ pub(crate) fn add_released_plan(
     }
 }
 
-/// Halves the bytes of the second phase of a wide search. A distance can be far shorter than the
-/// vector, so only a similarity tolerates the rounding.
+/// At cluster version 4, rounds the vector of a wide search as a coordinator of release 0.4.0 does, so
+/// that the pages of both agree. See `journal/bugs/search/rounded-query-scores.md`.
 pub(crate) fn shorten_vector(
     executor: &QueryExecutor,
     collection: &Collection,
     request: &mut SearchRequest,
 ) {
-    if matches!(request.distance, Distance::Cosine | Distance::Dot)
+    if executor.reader.runtime.get_cluster_version() < ClusterVersion::V5
+        && matches!(request.distance, Distance::Cosine | Distance::Dot)
         && (executor.reader.read_router).has_wide_reads(&collection.config)
         && has_phases(executor, collection, request)
         && let Some(vector) = round_query_vector(&request.vector)
@@ -185,6 +205,15 @@ impl RoundPlanner for ProbePlanner {
 }
 
 fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {
+    uses_indexes(filter, schema, is_decided_by_index)
+}
+
+/// Whether each condition of `filter` is on ids, or on a field whose index passes `accepts_index`.
+fn uses_indexes(
+    filter: &Filter,
+    schema: &PayloadSchema,
+    accepts_index: fn(&Predicate, FieldType) -> bool,
+) -> bool {
     let conditions = [&filter.must, &filter.should, &filter.must_not];
     filter.min_should.is_none()
         && conditions
@@ -192,11 +221,21 @@ fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {
             .flatten()
             .all(|condition| match condition {
                 Condition::Field { key, predicate } => (schema.get(key))
-                    .is_some_and(|field| is_decided_by_index(predicate, field.field_type.clone())),
+                    .is_some_and(|field| accepts_index(predicate, field.field_type.clone())),
                 Condition::HasId(_) => true,
-                Condition::Filter(filter) => is_indexed(filter, schema),
+                Condition::Filter(filter) => uses_indexes(filter, schema, accepts_index),
                 _ => false,
             })
+}
+
+/// Whether the index leaves few rows to be verified in their payloads.
+fn is_served_by_index(predicate: &Predicate, field_type: FieldType) -> bool {
+    matches!(
+        (predicate, &field_type),
+        (Predicate::MatchText { .. }, FieldType::Text(_))
+            | (Predicate::MatchPrefix(_), FieldType::PrefixKeyword)
+            | (Predicate::Geo(_), FieldType::Geo)
+    ) || is_decided_by_index(predicate, field_type)
 }
 
 fn is_decided_by_index(predicate: &Predicate, field_type: FieldType) -> bool {

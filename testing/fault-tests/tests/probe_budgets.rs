@@ -87,15 +87,24 @@ fn get_budgets(cluster: &TestCluster) -> Option<ProbeBudgets> {
         .copied()
 }
 
-/// Returns the hits of each hard query. `host_offset` changes their coordinators.
 async fn search_hard_queries(
     cluster: &TestCluster,
     effort: SearchEffort,
     host_offset: usize,
 ) -> Vec<Vec<PointId>> {
+    search_vectors(cluster, generate_hard_query, effort, host_offset).await
+}
+
+/// Returns the hits of each query. `host_offset` changes their coordinators.
+async fn search_vectors(
+    cluster: &TestCluster,
+    generate_query: fn(u64) -> Vector,
+    effort: SearchEffort,
+    host_offset: usize,
+) -> Vec<Vec<PointId>> {
     let mut results = Vec::new();
     for index in 0..QUERY_COUNT {
-        let target = QueryTarget::Nearest(VectorInput::Vector(generate_hard_query(index)));
+        let target = QueryTarget::Nearest(VectorInput::Vector(generate_query(index)));
         let request = QueryRequest {
             effort,
             ..QueryRequest::new(target, 10)
@@ -117,47 +126,94 @@ fn compute_recall(results: &[Vec<PointId>], expected_results: &[Vec<PointId>]) -
     found_count as f32 / (10 * results.len()) as f32
 }
 
+async fn wait_until_green(cluster: &TestCluster) {
+    let get_status = async || {
+        let host = cluster.get_host(0);
+        let info =
+            host.run_request(|node| async move { node.get_collection_info(COLLECTION).await });
+        info.await.unwrap().status
+    };
+    let poll_status = async {
+        while get_status().await != CollectionStatus::Green {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    (timeout(Duration::from_secs(120), poll_status).await).unwrap();
+}
+
 async fn get_estimated_recall(cluster: &TestCluster) -> f32 {
     let host = cluster.get_host(1);
     let info = host.run_request(|node| async move { node.get_collection_info(COLLECTION).await });
     info.await.unwrap().estimated_recalls[""]
 }
 
+/// Has the trainer sample only stored vectors, and calibrate a budget on them.
+async fn calibrate_on_easy_queries(cluster: &TestCluster) {
+    for _ in 0..3 {
+        search_vectors(cluster, generate_vector, SearchEffort::Default, 0).await;
+        sleep(CALIBRATION_INTERVAL / 4).await;
+    }
+    sleep(CALIBRATION_INTERVAL).await;
+}
+
+/// Writes some points, and returns the unfiltered list count that this publishes.
+async fn publish_next_budget(cluster: &TestCluster) -> u32 {
+    let old_budgets = get_budgets(cluster);
+    upsert_points(cluster, 0..20).await;
+    wait_until(Duration::from_secs(10), || {
+        get_budgets(cluster) != old_budgets
+    })
+    .await;
+    sleep(Duration::from_secs(1)).await;
+    get_budgets(cluster).unwrap().list_counts[0]
+}
+
+#[test]
+fn first_budget_serves_hard_queries_without_a_write() {
+    for seed in 1..=2 {
+        run_simulation(seed, async |simulation| {
+            let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
+            wait_until(Duration::from_secs(120), || get_budgets(&cluster).is_some()).await;
+            let expected_results = search_hard_queries(&cluster, SearchEffort::Exact, 0).await;
+            let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
+            let recall = compute_recall(&results, &expected_results);
+            assert!(recall >= 0.965, "recall@10 is {recall}");
+        });
+    }
+}
+
 #[test]
 fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
     run_simulation(1, async |simulation| {
-        let cluster = start_cluster(&simulation, ClusterVersion::V4).await;
+        let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
         wait_until(Duration::from_secs(120), || get_budgets(&cluster).is_some()).await;
-        let first_budgets = get_budgets(&cluster).unwrap();
+        let max_count = get_budgets(&cluster).unwrap().list_counts[0];
+        calibrate_on_easy_queries(&cluster).await;
+        let first_count = publish_next_budget(&cluster).await;
+        let first_budgets = get_budgets(&cluster);
         let expected_results = search_hard_queries(&cluster, SearchEffort::Exact, 0).await;
         let first_results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
         let first_recall = compute_recall(&first_results, &expected_results);
 
+        // These searches replace the easy ones in the trainer's sample.
+        for host_offset in 1..=3 {
+            sleep(CALIBRATION_INTERVAL).await;
+            let results = search_hard_queries(&cluster, SearchEffort::Default, host_offset).await;
+            assert_eq!(results, first_results);
+        }
         sleep(CALIBRATION_INTERVAL).await;
-        assert_eq!(get_budgets(&cluster), Some(first_budgets));
+        assert_eq!(get_budgets(&cluster), first_budgets);
         let estimate = get_estimated_recall(&cluster).await;
         assert!(
             (estimate - first_recall).abs() < 0.02,
             "the estimate is {estimate} for a recall of {first_recall}"
         );
-        assert_eq!(
-            search_hard_queries(&cluster, SearchEffort::Default, 1).await,
-            first_results
-        );
 
-        upsert_points(&cluster, 0..20).await;
-        wait_until(Duration::from_secs(10), || {
-            get_budgets(&cluster) != Some(first_budgets)
-        })
-        .await;
-        let [first_count, count] =
-            [first_budgets, get_budgets(&cluster).unwrap()].map(|budgets| budgets.list_counts[0]);
-        // The first budget is 3 times that of stored vectors, and the largest is 6 times.
+        let count = publish_next_budget(&cluster).await;
         assert!(
-            first_count < count && count <= 2 * first_count,
-            "{first_count} became {count}"
+            first_count < count && count <= max_count,
+            "{max_count} became {first_count}, and then {count}"
         );
-        sleep(Duration::from_secs(1)).await;
         let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
         let search_with_budget = |list_count, round| {
             let effort = SearchEffort::Budgeted(100, ProbeBudget { list_count, round });
@@ -173,8 +229,12 @@ fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
         }
         let recall = compute_recall(&results, &expected_results);
         assert!(
-            recalls[0] < 0.935 && recalls[1] > recalls[0] + 0.02 && recall >= 0.95,
-            "the first round's recall went through {recalls:?}, and all rounds reach {recall}"
+            recalls[0] < 0.935 && recalls[1] > recalls[0] + 0.02,
+            "the first round's recall went through {recalls:?}"
+        );
+        assert!(
+            recall > first_recall && recall >= 0.965,
+            "the recall went from {first_recall} to {recall}"
         );
 
         let ids = (0..POINT_COUNT * 3 / 5).map(PointId::Integer);
@@ -194,18 +254,7 @@ fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
 fn results_do_not_change_once_the_collection_is_green() {
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, ClusterVersion::V4).await;
-        let get_status = async || {
-            let host = cluster.get_host(0);
-            let info =
-                host.run_request(|node| async move { node.get_collection_info(COLLECTION).await });
-            info.await.unwrap().status
-        };
-        let wait_until_green = async {
-            while get_status().await != CollectionStatus::Green {
-                sleep(Duration::from_millis(20)).await;
-            }
-        };
-        (timeout(Duration::from_secs(120), wait_until_green).await).unwrap();
+        wait_until_green(&cluster).await;
         let collection = cluster.get_collection(COLLECTION);
         let budgets = get_budgets(&cluster).expect("a green collection has its budget");
         assert_eq!(budgets.codebook_hash, collection.codebooks[""].hash);
@@ -213,6 +262,29 @@ fn results_do_not_change_once_the_collection_is_green() {
         sleep(Duration::from_secs(60)).await;
         assert_eq!(
             search_hard_queries(&cluster, SearchEffort::Default, 1).await,
+            results
+        );
+    });
+}
+
+#[test]
+fn collection_is_not_green_between_a_write_and_the_budget_that_it_publishes() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
+        wait_until_green(&cluster).await;
+        let first_budgets = get_budgets(&cluster);
+        calibrate_on_easy_queries(&cluster).await;
+        // A calibrated budget that waits for a write does not make the collection yellow.
+        wait_until_green(&cluster).await;
+        assert_eq!(get_budgets(&cluster), first_budgets);
+
+        upsert_points(&cluster, POINT_COUNT..POINT_COUNT + 1).await;
+        wait_until_green(&cluster).await;
+        let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_ne!(get_budgets(&cluster), first_budgets);
+        assert_eq!(
+            search_hard_queries(&cluster, SearchEffort::Default, 0).await,
             results
         );
     });

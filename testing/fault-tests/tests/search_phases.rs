@@ -519,3 +519,54 @@ fn search_finds_hits_that_are_all_in_one_shard() {
         });
     }
 }
+
+/// The rounding errors of components with equal magnitudes would add up.
+#[test]
+fn wide_search_of_binary_vectors_has_the_scores_of_an_exact_one() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 8, |options| {
+            options.storage = StorageOptions::default();
+        });
+        let cluster = cluster.await;
+        let creation = cluster.retry_request(|node| async move {
+            let request = CreateCollection {
+                vectors: [(
+                    VectorName::new(),
+                    VectorParams::from_dense(384, Distance::Cosine),
+                )]
+                .into(),
+                ..create_collection_request(8, 1)
+            };
+            node.create_collection(NAME, request).await
+        });
+        creation.await;
+        let generate_vector = |key: u64| {
+            let hashes = (0..384).map(|axis| PointId::Integer(384 * key + axis).compute_hash());
+            Vector::from_iter(hashes.map(|hash| (hash % 2 * 2) as f32 - 1.0))
+        };
+        let points = (0..2_400).map(|key| Point {
+            id: PointId::Integer(key),
+            vectors: [(VectorName::new(), generate_vector(key))].into(),
+            payload: Payload::default(),
+        });
+        let (host, upsert) = (cluster.get_host(0), WriteRequest::Upsert(points.collect()));
+        let write = host.run_request(|node| async move { node.write_points(NAME, upsert).await });
+        write.await.unwrap();
+        wait_until(RECOVERY_TIMEOUT, || {
+            !cluster.get_collection(NAME).codebooks.is_empty()
+        })
+        .await;
+        sleep(Duration::from_secs(20)).await;
+        for key in 0..10 {
+            let query = QueryRequest::new(QueryTarget::from_vector(generate_vector(key)), 1);
+            let exact_query = QueryRequest {
+                effort: SearchEffort::Exact,
+                ..query.clone()
+            };
+            assert_eq!(
+                run_query(&host, &query).await,
+                run_query(&host, &exact_query).await
+            );
+        }
+    });
+}

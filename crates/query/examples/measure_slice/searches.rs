@@ -72,7 +72,13 @@ pub async fn measure_searches(
             projection: Projection::default(),
         };
         let plan = Some(query.plan.clone());
-        let mut merge = PageMerge::new(&[request], options.shard_count, plan, false);
+        let mut merge = PageMerge::new(
+            &[request],
+            options.shard_count,
+            plan,
+            false,
+            liveshard_model::ClusterVersion::LATEST,
+        );
         let (_, request) = merge.plan_round().remove(0);
         let views: Views = shards.iter().map(|shard| shard.store.load_view()).collect();
         let origin = ViewOrigin {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use liveshard_index::{ScoreScale, choose_next_round};
-use liveshard_model::{Error, ProbeRound, Record, Result, ScoredRecord};
+use liveshard_model::{ClusterVersion, Error, ProbeRound, Record, Result, ScoredRecord};
 
 use super::{
     CandidateReads, CodebookPlan, PageOutcome, PageOutput, PageQuery, PageRequest, QueryVector,
@@ -16,6 +16,8 @@ use crate::{
 };
 
 /// The round after this many is exhaustive, and therefore the last. So writes cannot starve a search.
+/// The count starts over when a ranking advances, which each does at most three times. Otherwise the
+/// deeper rankings of a page could make the first one exhaustive, and so change its hits.
 const MAX_ORDINARY_ROUND_COUNT: usize = 5;
 
 /// Records are read down to the lower bound that is this many ranks below the last hit, plus one for
@@ -34,6 +36,8 @@ pub struct PageMerge {
     /// They cover each shard once. Empty if all shards must be scanned.
     parts: Vec<Part>,
     round_count: usize,
+    /// A coordinator of release 0.4.0 never resets `round_count`, so this is false below cluster version 5.
+    resets_round_count: bool,
     planner: Option<Box<dyn RoundPlanner>>,
     /// That of `probe_plan`, in its first scan of all shards.
     plan_usage: Option<PlanUsage>,
@@ -88,6 +92,7 @@ impl PageMerge {
         shard_count: usize,
         probe_plan: Option<CodebookPlan>,
         sends_vector: bool,
+        cluster_version: ClusterVersion,
     ) -> Self {
         let rankings = requests.iter().map(|request| RankingQuery {
             depth: request.scope.map_or(request.limit, |scope| scope.limit),
@@ -114,6 +119,7 @@ impl PageMerge {
             probe_plan,
             parts: Vec::new(),
             round_count: 0,
+            resets_round_count: cluster_version >= ClusterVersion::V5,
             planner: None,
             plan_usage: Some(PlanUsage::default()),
             hits: None,
@@ -153,6 +159,7 @@ impl PageMerge {
             for (index, progress) in progress.iter().enumerate() {
                 if matches!(progress, Progress::Unreliable) {
                     self.set_exhaustive(index);
+                    self.restart_scans();
                 }
             }
             if !self.parts.is_empty() && self.round_count <= MAX_ORDINARY_ROUND_COUNT {
@@ -193,7 +200,15 @@ impl PageMerge {
         }
         for (index, round) in next_rounds {
             Arc::make_mut(&mut self.query).rankings[index].round = Some(round);
-            self.parts.clear();
+            self.restart_scans();
+        }
+    }
+
+    /// Discards all candidates, after a ranking has advanced to a further probe round or to an exhaustive one.
+    fn restart_scans(&mut self) {
+        self.parts.clear();
+        if self.resets_round_count {
+            self.round_count = 1;
         }
     }
 
@@ -426,3 +441,6 @@ impl PageMerge {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,7 +1,7 @@
 //! Sends a query vector in half of its bytes. See `journal/decisions/short-query-vectors.md`.
 //!
-//! The coordinator rounds the vector once, before it plans any search. The encoding is then lossless,
-//! so no score depends on the node that computes it.
+//! The encoding is lossless, so only some vectors have it. At cluster version 4, the coordinator rounds the
+//! vector to one of those before it plans any search.
 
 use std::{ops::Deref, sync::Arc};
 
@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize, de::Error};
 /// A shorter vector has too many components that exceed 16 bits.
 const MIN_DIMENSION: usize = 384;
 /// The step is this fraction of the vector's length, rounded to a power of two. The error of a dot
-/// product then has a standard deviation of 0.7e-6 to 1.4e-6 times the product of the lengths.
+/// product is then typically 1e-6 times the product of the lengths, and at most 2.4e-6 times the square
+/// root of the dimension.
 const RELATIVE_STEP: f32 = 1.25 / (1 << 18) as f32;
 const EXPONENT_MASK: u32 = 0xff << 23;
 
