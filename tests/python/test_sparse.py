@@ -201,11 +201,52 @@ def test_bm25_documents_are_ranked(client: QdrantClient, name: str) -> None:
         for point_id, text in enumerate(texts)
     ]
     client.upsert(name, points)
-    # 2 of 4 points have "shoe", and 1 has "run". Both hits have the average length.
-    expected = {0: math.log(2) + math.log(10 / 3), 1: 1.375 * math.log(2)}
+    # Of the 3 points with a token, 2 have "shoe" and 1 has "run". Both hits have the average length.
+    expected = {0: math.log(1.6) + math.log(8 / 3), 1: 1.375 * math.log(1.6)}
     query = build_document("she runs in SHOES, shoes")
     for arguments in [{"query": query}, {"query": models.NearestQuery(nearest=query)}]:
         hits = client.query_points(name, using="words", **arguments).points
         assert {hit.id: hit.score for hit in hits} == pytest.approx(expected)
     with expect_error(400, "`b` must be from 0 to 1"):
         client.query_points(name, build_document("shoe", b=2), using="words")
+
+
+def test_idf_counts_no_empty_vector(client: QdrantClient, name: str) -> None:
+    def upsert_vectors(point_ids: range, indexes: list[int], color: str = "red") -> None:
+        vector = {"words": models.SparseVector(indices=indexes, values=[1.0] * len(indexes))}
+        points = [
+            models.PointStruct(id=point_id, vector=vector, payload={"color": color})
+            for point_id in point_ids
+        ]
+        client.upsert(name, points)
+
+    def assert_vector_counts(total_count: int, red_count: int) -> None:
+        query = models.SparseVector(indices=[1], values=[1.0])
+        corpus = models.SearchParams(idf=models.IdfCorpusParams(corpus=IS_RED))
+        for params, count in [(None, total_count), (corpus, red_count)]:
+            [hit] = client.query_points(name, query, using="words", search_params=params).points
+            assert hit.score == pytest.approx(math.log(1 + (count - 0.5) / 1.5))
+
+    client.create_collection(name, {}, sparse_vectors_config=SPARSE_CONFIG, shard_number=3)
+    upsert_vectors(range(1), [1])
+    upsert_vectors(range(1, 30), [])
+    upsert_vectors(range(30, 40), [], "blue")
+    upsert_vectors(range(40, 44), [2], "blue")
+    assert_vector_counts(5, 1)
+    upsert_vectors(range(1, 4), [2])
+    client.delete(name, list(range(4, 10)))
+    assert_vector_counts(8, 4)
+
+
+def test_mmr_weighs_similarities_without_idf(client: QdrantClient, name: str) -> None:
+    rng = random.Random(4)
+    client.create_collection(name, {}, sparse_vectors_config=SPARSE_CONFIG, shard_number=3)
+    vectors = [generate_sparse_vector(rng) for _ in range(100)]
+    batch = models.Batch(ids=list(range(100)), vectors=dict.fromkeys(SPARSE_CONFIG, vectors))
+    client.upsert(name, batch)
+    for nearest in [*range(5), *(generate_sparse_vector(rng) for _ in range(5))]:
+        query = models.NearestQuery(nearest=nearest, mmr=models.Mmr(candidates_limit=100))
+        plain_hits, idf_hits = (
+            client.query_points(name, query, using=using, limit=5).points for using in SPARSE_CONFIG
+        )
+        assert [hit.id for hit in idf_hits] == [hit.id for hit in plain_hits]

@@ -3,7 +3,9 @@
 use std::{ops::AddAssign, sync::Arc};
 
 use liveshard_index::Candidate;
-use liveshard_model::{Filter, Projection, Result, ScoredRecord, SparseVector, Vector, VectorName};
+use liveshard_model::{
+    ClusterVersion, Filter, Projection, Result, ScoredRecord, SparseVector, Vector, VectorName,
+};
 use liveshard_rows::{Bitset, RowSet};
 use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
 use liveshard_sparse_index::{compute_idf, compute_score, iterate_common_positions};
@@ -36,7 +38,7 @@ pub struct SparseRequest {
 /// Counts of live points. Those of disjoint shards add up.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Frequencies {
-    /// The points that have the vector.
+    /// The points that have the vector. From cluster version 5, it must have an element.
     pub vector_count: u64,
     /// The points that have each index of the query.
     pub index_counts: Vec<u64>,
@@ -136,6 +138,8 @@ pub async fn count_sparse_frequencies(
     };
     let _bitsets = reserve_temporary_memory(selection.row_count / 4).await?;
     let cost_ns = request.estimate_cost_ns(&selection).await;
+    // A replica of release 0.4.0 counts them, and a score must not depend on the replica.
+    let omits_empty_vectors = runtime.get_cluster_version() >= ClusterVersion::V5;
     let (job_request, job_rows) = (request.clone(), corpus_rows.clone());
     let count_indexed = move |selection: &Selection| {
         let indexes = job_request.get_query().indexes;
@@ -146,11 +150,11 @@ pub async fn count_sparse_frequencies(
             (corpus.iter_mut()).for_each(|rows| rows.intersect_with_row_set(column.get_rows()));
             vector_count +=
                 (corpus.as_ref()).map_or(column.get_rows().len(), Bitset::count_rows) as u64;
-            (column.get_sparse_index()).count_frequencies(
-                indexes,
-                corpus.as_ref(),
-                &mut index_counts,
-            );
+            let index = column.get_sparse_index();
+            if omits_empty_vectors {
+                vector_count -= index.count_empty_vectors(corpus.as_ref()) as u64;
+            }
+            index.count_frequencies(indexes, corpus.as_ref(), &mut index_counts);
         }
         Frequencies {
             vector_count,
@@ -160,6 +164,7 @@ pub async fn count_sparse_frequencies(
     let mut frequencies = selection.run_job(cost_ns, count_indexed).await;
     let add_vector = |Candidate { shard_index, row }, vector: SparseVector| {
         if (corpus_rows.as_ref()).is_none_or(|rows| rows[shard_index].contains(row)) {
+            frequencies.vector_count -= u64::from(omits_empty_vectors && vector.indexes.is_empty());
             for (position, _) in
                 iterate_common_positions(request.get_query().indexes, vector.indexes)
             {

@@ -2,7 +2,8 @@
 //! does not depend on the sharding.
 
 use liveshard_model::{
-    QueryRequest, QueryTarget, Result, ScoredRecord, VectorName, VectorParams, VectorSelector,
+    QueryRequest, QueryTarget, Result, ScoredRecord, Vector, VectorInput, VectorName, VectorParams,
+    VectorSelector,
 };
 use liveshard_query::select_diverse_hits;
 use liveshard_runtime::{
@@ -18,6 +19,7 @@ pub(crate) struct MmrReranking {
     offset: usize,
     limit: usize,
     vector_name: VectorName,
+    sparse_query: Option<Vector>,
     selected_vectors: VectorSelector,
 }
 
@@ -27,6 +29,7 @@ impl MmrReranking {
         let QueryTarget::Mmr {
             diversity,
             candidate_count,
+            ref input,
             ..
         } = request.target
         else {
@@ -37,6 +40,10 @@ impl MmrReranking {
             offset: std::mem::take(&mut request.offset),
             limit: request.limit,
             vector_name: request.vector_name.clone(),
+            sparse_query: match input {
+                VectorInput::Vector(vector) if vector.as_sparse().is_some() => Some(vector.clone()),
+                _ => None,
+            },
             selected_vectors: request.projection.vectors.clone(),
         };
         request.limit = candidate_count.unwrap_or(request.limit);
@@ -68,6 +75,7 @@ impl MmrReranking {
                 candidates,
                 &self.vector_name,
                 params,
+                self.sparse_query.as_ref(),
                 self.diversity,
                 hit_count,
             )

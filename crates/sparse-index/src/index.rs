@@ -11,11 +11,14 @@ use crate::{Segment, iterate_common_positions};
 pub struct Part {
     pub(crate) segment: Arc<Segment>,
     pub(crate) removed_ordinals: RowSet,
+    /// The number of live vectors without an element.
+    empty_count: usize,
 }
 
 impl Part {
     pub fn new(segment: Segment) -> Self {
         Self {
+            empty_count: segment.empty_ordinals.len(),
             segment: Arc::new(segment),
             removed_ordinals: RowSet::default(),
         }
@@ -37,8 +40,14 @@ impl Part {
 
     /// Returns whether `row` was live.
     pub fn remove_row(&mut self, row: Row) -> bool {
-        (self.segment.find_ordinal(row))
-            .is_some_and(|ordinal| self.removed_ordinals.insert(ordinal))
+        let Some(ordinal) = self.segment.find_ordinal(row) else {
+            return false;
+        };
+        let was_live = self.removed_ordinals.insert(ordinal);
+        if was_live && self.segment.empty_ordinals.binary_search(&ordinal).is_ok() {
+            self.empty_count -= 1;
+        }
+        was_live
     }
 
     /// Copies the live vectors of the selected rows of `parts`, in their order.
@@ -48,6 +57,21 @@ impl Part {
             !parts[position].removed_ordinals.contains(ordinal)
                 && is_selected(segments[position].get_rows()[ordinal as usize])
         })
+    }
+
+    fn count_empty_vectors(&self, corpus: Option<&Bitset>) -> usize {
+        let Some(corpus) = corpus else {
+            return self.empty_count;
+        };
+        let is_counted = |&&ordinal: &&u32| {
+            corpus.contains(self.segment.get_rows()[ordinal as usize])
+                && !self.removed_ordinals.contains(ordinal)
+        };
+        self.segment
+            .empty_ordinals
+            .iter()
+            .filter(is_counted)
+            .count()
     }
 
     fn count_frequencies(&self, indexes: &[u32], corpus: Option<&Bitset>, frequencies: &mut [u64]) {
@@ -103,6 +127,15 @@ impl SparseIndex {
     pub fn count_postings(&self, indexes: &[u32]) -> usize {
         let lists = (self.parts.iter()).flat_map(|part| part.segment.find_lists(indexes));
         lists.map(|list| list.len()).sum()
+    }
+
+    /// Counts the live vectors without an element, among the rows of `corpus` if there is one.
+    pub fn count_empty_vectors(&self, corpus: Option<&Bitset>) -> usize {
+        (self
+            .parts
+            .iter()
+            .map(|part| part.count_empty_vectors(corpus)))
+        .sum()
     }
 
     /// Adds to each of `frequencies` the number of live vectors that have its element of `indexes`,

@@ -1,6 +1,6 @@
 //! Immutable posting lists.
 
-use std::ops::Range;
+use std::{convert::identity, ops::Range};
 
 use itertools::Itertools;
 use liveshard_model::SparseVector;
@@ -46,6 +46,21 @@ impl Postings {
         }
     }
 
+    fn list_empty_ordinals(&self) -> Vec<u32> {
+        let mut is_empty = vec![true; self.rows.len()];
+        for &ordinal in &self.ordinals {
+            is_empty[ordinal as usize] = false;
+        }
+        let mut ordinals = Vec::from_iter(
+            is_empty
+                .into_iter()
+                .positions(identity)
+                .map(|ordinal| ordinal as u32),
+        );
+        ordinals.shrink_to_fit();
+        ordinals
+    }
+
     pub fn get_list_range(&self, list_position: usize) -> Range<usize> {
         let start = (list_position.checked_sub(1)).map_or(0, |previous| self.list_ends[previous]);
         start as usize..self.list_ends[list_position] as usize
@@ -61,6 +76,8 @@ pub struct Segment {
     block_maxima: Vec<f32>,
     /// All ordinals, in the order of their rows.
     pub(crate) sorted_ordinals: Vec<u32>,
+    /// The vectors without a posting, in ascending order.
+    pub(crate) empty_ordinals: Vec<u32>,
 }
 
 impl Segment {
@@ -86,6 +103,7 @@ impl Segment {
                 .collect(),
             directory: Directory::new(&postings.indexes),
             sorted_ordinals,
+            empty_ordinals: postings.list_empty_ordinals(),
             postings,
         }
     }
@@ -167,7 +185,9 @@ impl Segment {
     /// A posting, a vector and a list each take two words of 4 bytes. A list has a byte in the directory.
     pub fn estimate_resident_bytes(&self) -> usize {
         let list_count = self.postings.indexes.len();
-        2 * size_of::<u32>() * (self.get_size() + list_count) + list_count
+        2 * size_of::<u32>() * (self.get_size() + list_count)
+            + list_count
+            + size_of_val(&*self.empty_ordinals)
     }
 
     pub(crate) fn find_ordinal(&self, row: Row) -> Option<u32> {

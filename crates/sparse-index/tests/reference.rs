@@ -86,6 +86,10 @@ fn check_query(index: &SparseIndex, vectors: &BTreeMap<Row, Vector>, query: Spar
                 .count() as u64
         });
         assert_eq!(frequencies, Vec::from_iter(expected));
+        let empty_vectors = vectors.clone().filter(|(row, vector)| {
+            vector.indexes.is_empty() && corpus.is_none_or(|rows| rows.contains(*row))
+        });
+        assert_eq!(index.count_empty_vectors(corpus), empty_vectors.count());
     }
 }
 
