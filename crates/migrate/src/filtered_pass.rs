@@ -4,7 +4,7 @@
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-use crate::{marker::Marker, pass::Migration, state::PassState};
+use crate::{marker::Marker, pass::Migration, state::PassState, writer::WriteScope};
 
 impl Migration {
     /// Takes over the lock of the previous pass.
@@ -12,7 +12,7 @@ impl Migration {
         &self,
         source_info: &Value,
         target_info: Option<&Value>,
-    ) -> Result<PassState> {
+    ) -> Result<(PassState, WriteScope<'_>)> {
         let Self {
             source,
             target,
@@ -60,6 +60,15 @@ impl Migration {
             ..state.to_marker(target_info, false)
         };
         marker.write_to_target(target).await?;
-        Ok(state)
+        let scope = match options.get_effective_filter() {
+            Some(filter) => WriteScope::Matches(filter),
+            None => {
+                eprintln!(
+                    "All points are compared, because this pass unlocks the target. With --keep-lock, only the matches of --filter are."
+                );
+                WriteScope::RemainingIds
+            }
+        };
+        Ok((state, scope))
     }
 }

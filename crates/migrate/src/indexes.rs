@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::{
     marker::Marker,
     pass::Migration,
-    schema::{IndexSchemas, collect_index_schemas, list_index_changes},
+    schema::{IndexSchemas, collect_index_schemas, list_index_changes, normalize_index_schema},
     state::PassState,
     writer::describe_foreign_writes,
 };
@@ -18,8 +18,11 @@ impl Migration {
         let recorded_versions = Marker::from_info(target_info)
             .map_or_else(|| vec![IndexSchemas::new()], |marker| marker.index_versions);
         for (field_name, _) in list_index_changes(source_info, target_info) {
-            let is_recorded = (recorded_versions.iter())
-                .any(|version| version.get(field_name) == schemas.get(field_name));
+            // Release 0.4.0 recorded the source's form.
+            let is_recorded = (recorded_versions.iter()).any(|version| {
+                version.get(field_name).map(normalize_index_schema).as_ref()
+                    == schemas.get(field_name)
+            });
             ensure!(
                 is_recorded || self.options.overwrite,
                 "cannot change the payload index of {field_name:?}: {}",

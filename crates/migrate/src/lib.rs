@@ -105,7 +105,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
     )?;
     target.run_command(async |target_client| {
         let (is_verification, is_read_only) = (pass.verify, pass.is_read_only());
-        let is_filtered = pass.filter.is_some();
+        let is_filtered = pass.get_effective_filter().is_some();
         let collection = RemoteCollection::new(source_client, &pass.collection);
         let target = RemoteCollection::from_target(target_client, target_name).with_new_token();
         eprintln!(

@@ -18,7 +18,6 @@ use crate::{
     source_reader::SourceReader,
     staleness::wait_for_current_source,
     summary::Summary,
-    writer::WriteScope,
 };
 
 pub const SOURCE_FAILURE: &str = "cannot read the source collection";
@@ -42,7 +41,7 @@ pub struct PassOptions {
     /// With --update, also revert the writes that other clients have made in the target
     #[arg(long, requires = "update")]
     pub overwrite: bool,
-    /// With --update, copy only the points of the source that match this filter, and the deletions. The previous pass needs --keep-lock
+    /// With --update and --keep-lock, compare only the points of the source that match this filter. The previous pass needs --keep-lock too
     #[arg(long, value_name = "JSON", requires = "update", conflicts_with_all = ["overwrite", "dry_run"])]
     #[arg(value_parser = |text: &str| serde_json::from_str::<JsonObject>(text).map(Value::Object))]
     pub filter: Option<Value>,
@@ -72,6 +71,12 @@ pub struct PassOptions {
 impl PassOptions {
     pub fn is_read_only(&self) -> bool {
         self.verify || self.dry_run
+    }
+
+    /// Returns the filter that limits the comparison. Only a comparison of all points shows that it
+    /// has selected every change, so a pass that unlocks the target has none.
+    pub fn get_effective_filter(&self) -> Option<&Value> {
+        self.filter.as_ref().filter(|_| self.keep_lock)
     }
 
     /// These flags take effect only when the target is created.
@@ -113,11 +118,7 @@ impl Migration {
         let staleness = wait_for_current_source(source, options.source_lag_timeout)
             .await
             .context(SOURCE_FAILURE)?;
-        let source_info = source
-            .collection
-            .fetch_info()
-            .await
-            .context(SOURCE_FAILURE)?;
+        let source_info = source.fetch_info().await.context(SOURCE_FAILURE)?;
         let creation_request = schema::build_creation_request(
             &source_info,
             options.shards,
@@ -177,16 +178,18 @@ impl Migration {
                 &source_info,
                 target_info.as_ref().unwrap_or(&Value::Null),
             );
+            for (field_name, _) in index_changes.iter().filter(|_| has_target) {
+                eprintln!("The payload index of {field_name:?} differs.");
+            }
             summary.changed_index_count = index_changes.len() as u64;
             summary.record_staleness(staleness);
             summary
         } else {
             let (mut state, scope) = match &options.filter {
-                Some(filter) => (
+                Some(_) => {
                     self.prepare_filtered_pass(&source_info, target_info.as_ref())
-                        .await?,
-                    WriteScope::Matches(filter),
-                ),
+                        .await?
+                }
                 None => {
                     self.prepare_target(
                         &synchronizer,

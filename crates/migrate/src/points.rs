@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{Stream, stream};
 use itertools::{EitherOrBoth, Itertools};
 use liveshard_model::VectorSchema;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     collection::{Consistency, IdRange, Point, PointId, RemoteCollection},
@@ -105,25 +105,39 @@ impl Synchronizer {
         Ok(difference.count_missing_points())
     }
 
-    /// Finds the extra points of `range`, and only counts the missing ones. `ids` are those of the source.
+    /// Finds the extra points of `range`, and the missing ones that match `filter`, which the source has
+    /// received during the pass. Only counts the other missing ones. `ids` are those of the source.
     pub async fn compare_ids(
         &self,
         target: &RemoteCollection,
         range: IdRange,
         ids: &[PointId],
+        filter: &Value,
     ) -> Result<Difference> {
         let target_ids = target.list_ids_in_range(range, self.batch_size).await;
-        let (mut extra_ids, mut unmatched_count) = (Vec::new(), 0);
+        let (mut differing_ids, mut missing_ids) = (Vec::new(), Vec::new());
         for pair in
             (ids.iter().copied()).merge_join_by(target_ids.context(TARGET_FAILURE)?, Ord::cmp)
         {
             match pair {
-                EitherOrBoth::Left(_) => unmatched_count += 1,
-                EitherOrBoth::Right(id) => extra_ids.push(id),
+                EitherOrBoth::Left(id) => missing_ids.push(id),
+                EitherOrBoth::Right(id) => differing_ids.push(id),
                 EitherOrBoth::Both(..) => {}
             }
         }
-        let mut difference = self.compare_listed_points(target, &extra_ids).await?;
+        let mut unmatched_count = 0;
+        for ids in missing_ids.chunks(self.batch_size.get()) {
+            // One read tests both conditions, so a point that has been deleted since is not counted.
+            let negation = json!({"must": [{"has_id": ids}], "must_not": [filter]});
+            let listing = self.source.list_ids(&negation, None, self.batch_size);
+            let (_, unmatched_ids) = listing.await.context(SOURCE_FAILURE)?;
+            unmatched_count += unmatched_ids.len() as u64;
+            differing_ids.extend(
+                ids.iter()
+                    .filter(|id| unmatched_ids.binary_search(id).is_err()),
+            );
+        }
+        let mut difference = self.compare_listed_points(target, &differing_ids).await?;
         difference.summary.unmatched_point_count = unmatched_count;
         Ok(difference)
     }

@@ -5,6 +5,7 @@ use std::{num::NonZeroUsize, path::PathBuf, pin::pin, sync::Arc};
 use anyhow::{Context, Result};
 use futures::{Stream, TryStreamExt};
 use liveshard_cli_support::progress::{Progress, Unit};
+use serde_json::Value;
 use tokio::sync::Mutex;
 
 use crate::{
@@ -18,11 +19,12 @@ use crate::{
 };
 
 /// What is compared in a range.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Comparison {
     AllPoints,
     ListedPoints,
-    Ids,
+    /// The ids, and the missing points that match this filter.
+    Ids(Arc<Value>),
 }
 
 pub struct RangeWriter {
@@ -44,7 +46,10 @@ impl RangeWriter {
     ) -> Result<()> {
         let mut progress = Progress::new(Unit::Points);
         let tasks = ranges.map_ok(|(range, ids)| {
-            let task = tokio::spawn(self.clone().synchronize_range(range, ids, comparison));
+            let task = tokio::spawn(
+                self.clone()
+                    .synchronize_range(range, ids, comparison.clone()),
+            );
             async move { Ok((range, task.await??)) }
         });
         let mut results = pin!(tasks.try_buffered(self.concurrency.get()));
@@ -94,9 +99,9 @@ impl RangeWriter {
                     .compare_listed_points(&self.target, &ids)
                     .await?
             }
-            Comparison::Ids => {
+            Comparison::Ids(filter) => {
                 self.synchronizer
-                    .compare_ids(&self.target, range, &ids)
+                    .compare_ids(&self.target, range, &ids, &filter)
                     .await?
             }
         };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, iter::zip};
 
 use anyhow::Result;
 use itertools::Itertools;
-use liveshard_api::dry_run::describe_ignored_datatype;
+use liveshard_api::dry_run::{describe_ignored_datatype, normalize_index_params};
 use liveshard_model::{
     Datatype, SparseParams, VectorParams, VectorSchema, limits::DEFAULT_REPLICATION_FACTOR,
 };
@@ -90,6 +90,20 @@ fn parse_datatype(info: &Value, name: &str, params: &Value) -> Datatype {
     }
 }
 
+/// Declares each `float16` vector of `info` as `float32` if it is stored so, as all are with `ignores_float16`.
+pub fn declare_stored_datatypes(info: &mut Value, ignores_float16: bool) {
+    let names = Vec::from_iter(list_vectors(info).into_iter().filter_map(|(name, params)| {
+        let is_float32 = ignores_float16 || parse_datatype(info, name, params) == Datatype::Float32;
+        (params["datatype"] == "float16" && is_float32).then(|| name.to_owned())
+    }));
+    for name in names {
+        match &mut info["config"]["params"]["vectors"] {
+            params if params["size"].is_number() => params["datatype"] = "float32".into(),
+            vectors => vectors[name]["datatype"] = "float32".into(),
+        }
+    }
+}
+
 /// Whether the vectors of `source` can be copied to `target`. That may round to `float16`, but must
 /// not truncate to `uint8`.
 pub fn can_copy_vectors(source: &VectorSchema, target: &VectorSchema) -> bool {
@@ -124,7 +138,8 @@ pub fn list_index_changes<'a>(
             )
         })
         .filter(|&(field_name, schema)| {
-            schema.map(remove_nulls) != get_index_schema(target_info, field_name).map(remove_nulls)
+            schema.map(normalize_index_schema)
+                != get_index_schema(target_info, field_name).map(normalize_index_schema)
         })
         .collect()
 }
@@ -132,7 +147,10 @@ pub fn list_index_changes<'a>(
 pub fn collect_index_schemas(info: &Value) -> IndexSchemas {
     list_entries(&info["payload_schema"])
         .filter_map(|(name, _)| {
-            Some((name.to_owned(), remove_nulls(get_index_schema(info, name)?)))
+            Some((
+                name.to_owned(),
+                normalize_index_schema(get_index_schema(info, name)?),
+            ))
         })
         .collect()
 }
@@ -145,13 +163,9 @@ fn get_index_schema<'a>(info: &'a Value, field_name: &str) -> Option<&'a Value> 
         .or(index.get("data_type"))
 }
 
-/// Qdrant returns some unset index parameters as null.
-fn remove_nulls(schema: &Value) -> Value {
-    let mut schema = schema.clone();
-    if let Some(params) = schema.as_object_mut() {
-        params.retain(|_, value| !value.is_null());
-    }
-    schema
+/// Qdrant returns the parameters as they were given, and some unset ones as null.
+pub fn normalize_index_schema(schema: &Value) -> Value {
+    normalize_index_params(schema).unwrap_or_else(|| schema.clone())
 }
 
 #[cfg(test)]

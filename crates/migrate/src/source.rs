@@ -5,13 +5,17 @@
 
 use std::{collections::BTreeMap, iter::once, num::NonZeroUsize};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use itertools::Itertools;
+use liveshard_model::ClusterVersion;
 use reqwest::Url;
 use serde_json::Value;
 
-use crate::collection::{Consistency, RemoteCollection};
+use crate::{
+    collection::{Consistency, RemoteCollection},
+    schema::{declare_stored_datatypes, list_vectors},
+};
 
 pub struct Source {
     /// Through `--source-url`.
@@ -54,6 +58,24 @@ impl Source {
                 .find(|key| info["config"]["params"][key].as_u64() > Some(0));
         }
         Ok(source)
+    }
+
+    /// Returns the collection's description, with the datatypes that it stores.
+    pub async fn fetch_info(&self) -> Result<Value> {
+        let mut info = self.collection.fetch_info().await?;
+        let has_float16 =
+            (list_vectors(&info).iter()).any(|(_, params)| params["datatype"] == "float16");
+        let mut ignores_float16 = false;
+        // The releases before 0.4.0 have no warning that names such vectors.
+        if self.is_liveshard && has_float16 {
+            let client = self.collection.get_client();
+            let overview: Value = (client.fetch_resource(&["cluster", "overview"]).await)
+                .context("cannot read the cluster version, on which the stored datatype depends")?;
+            ignores_float16 =
+                overview["cluster_version"].as_u64() < Some(ClusterVersion::V4.0.into());
+        }
+        declare_stored_datatypes(&mut info, ignores_float16);
+        Ok(info)
     }
 
     /// Returns the remedy if a peer without a URL has a shard with at least `min_replica_count` replicas.

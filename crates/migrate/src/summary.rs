@@ -81,7 +81,7 @@ impl Summary {
         );
         ensure!(
             self.unmatched_point_count == 0,
-            "the target lacks {} points that --filter has not selected. Unless they were written during this pass, the filter can also miss changes",
+            "the target lacks {} points that --filter does not select, so it can also miss changes. Widen it, or run a pass without it",
             self.unmatched_point_count
         );
         Ok(())
@@ -95,7 +95,7 @@ impl Summary {
     ) -> String {
         let conclusion = match (self.check_completeness().is_ok(), is_read_only) {
             (true, _) if is_filtered => {
-                "The matches of --filter and the deletions were copied. No other point was compared."
+                "The matches of --filter were copied. Other points may differ until a pass without --keep-lock compares them."
             }
             (true, _) if !self.has_differences() && has_uncounted_replicas => {
                 "The target equals the replicas of the source that were read."

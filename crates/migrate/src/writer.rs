@@ -279,11 +279,14 @@ impl Migration {
                 writer
                     .write_ranges(list_ranges(filter, None), Comparison::ListedPoints)
                     .await?;
-                // The target now has every id of the source, so equal counts rule out a deletion.
+                // If the filter selects every new point, equal counts rule out a deletion.
                 if source.count_points().await? != target.count_points(Consistency::One).await? {
                     eprintln!("The point counts differ, so all ids are compared.");
                     writer
-                        .write_ranges(list_ranges(&Value::Null, None), Comparison::Ids)
+                        .write_ranges(
+                            list_ranges(&Value::Null, None),
+                            Comparison::Ids(filter.clone().into()),
+                        )
                         .await?;
                 }
             }

@@ -43,6 +43,13 @@ pub fn check_index_creation(field_name: &str, field_schema: &Value) -> Result<()
     build_config(VectorSchema::new()).validate_payload_index(&key, &schema)
 }
 
+/// Returns the form in which a description has the parameters of an index, or `None` if
+/// `field_schema` is only a type, or invalid.
+pub fn normalize_index_params(field_schema: &Value) -> Option<Value> {
+    let request = build_index_request(String::new(), field_schema).ok()?;
+    request.field_index_params.to_json()
+}
+
 pub fn check_upsert(vectors: &VectorSchema, body: &[u8]) -> Result<()> {
     BODY_BYTE_COUNT.check_value(body.len())?;
     let mut request = parse_json::<UpsertBody>(body)?.into_request()?;

@@ -1,4 +1,4 @@
-//! A pass with `--filter` copies its matches and the deletions, and only into a target that has stayed locked.
+//! A pass with `--filter` writes only into a target that has stayed locked, and unlocks only an equal copy.
 
 use std::sync::{
     Arc,
@@ -79,8 +79,9 @@ async fn filtered_passes_read_only_matches_unless_points_were_deleted() {
         json!({"points": deleted_ids}),
     ))
     .await;
-    assert_eq!(run_pass(&harness, &filtered_command).await, [26, 13, 0, 13]);
+    assert_eq!(run_pass(&harness, &command).await, [26, 13, 0, 13]);
     assert_collections_are_equal(&harness).await;
+    assert_eq!(run_pass(&harness, &filtered_command).await, [103, 0, 0, 0]);
 
     // The digest has followed the filtered passes, and the last one has released the lock.
     upsert_source_points(&harness, [70], 0).await;
@@ -94,6 +95,7 @@ async fn filtered_passes_read_only_matches_unless_points_were_deleted() {
 async fn filter_that_misses_a_new_point_fails_and_keeps_the_lock() {
     let harness = Harness::start_cluster(1).await;
     let (_, filtered_command) = copy_and_keep_lock(&harness).await;
+    let filtered_command = filtered_command + " --keep-lock";
     upsert_source_points(&harness, [200], 0).await;
     for _ in 0..2 {
         harness
@@ -106,13 +108,48 @@ async fn filter_that_misses_a_new_point_fails_and_keeps_the_lock() {
 }
 
 #[tokio::test]
+async fn pass_that_unlocks_copies_the_changes_that_its_filter_misses() {
+    let harness = Harness::start_cluster(1).await;
+    let (_, filtered_command) = copy_and_keep_lock(&harness).await;
+    // The source keeps its point count.
+    upsert_source_points(&harness, [5, 200], 0).await;
+    let deletion = "POST /collections/products/points/delete";
+    harness.fetch_result(deletion, json!({"points": [7]})).await;
+    assert_eq!(run_pass(&harness, &filtered_command).await, [98, 1, 1, 1]);
+    assert_collections_are_equal(&harness).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn match_that_is_inserted_after_the_scan_is_copied() {
+    let harness = Harness::start_cluster(1).await;
+    let (_, filtered_command) = copy_and_keep_lock(&harness).await;
+    let url = harness.get_url();
+    // The target is first counted after the scan of the matches.
+    let insert_before_count = move |body: &mut Value| {
+        if body["exact"] == false {
+            let point = json!({"id": 200, "vector": [1, 1], "payload": {"updated_at": 1}});
+            let upsert = "PUT /collections/products/points";
+            let request = fetch_status(&url, upsert, json!({"points": [point]}));
+            block_in_place(|| Handle::current().block_on(request));
+        }
+        true
+    };
+    let deletion = "POST /collections/products/points/delete";
+    harness.fetch_result(deletion, json!({"points": [7]})).await;
+    let target_url = start_proxy(harness.get_url(), insert_before_count).await;
+    let command = format!("{filtered_command} --keep-lock --url {target_url}");
+    assert_eq!(run_pass(&harness, &command).await, [0, 1, 0, 1]);
+    assert_collections_are_equal(&harness).await;
+}
+
+#[tokio::test]
 async fn interrupted_filtered_pass_can_be_repeated() {
     for state_flag in ["", "--state-file lost.json"] {
         let harness = Harness::start_cluster(1).await;
         let (full_command, filtered_command) = copy_and_keep_lock(&harness).await;
         upsert_source_points(&harness, 0..30, 1).await;
         let target_url = start_proxy(harness.get_url(), |body| body["points"][0]["id"] != 20).await;
-        let command = format!("{filtered_command} --concurrency 1 --url {target_url}");
+        let command = format!("{filtered_command} --keep-lock --concurrency 1 --url {target_url}");
         harness
             .assert_command_fails(format!("{command} {state_flag}").trim(), "--unlock")
             .await;
@@ -121,8 +158,10 @@ async fn interrupted_filtered_pass_can_be_repeated() {
         if let Ok(state) = std::fs::read_to_string(&state_path) {
             std::fs::write(state_path, state.replace(&target_url, &harness.get_url())).unwrap();
         }
-        assert_eq!(run_pass(&harness, &filtered_command).await, [20, 0, 10, 0]);
+        let command = format!("{filtered_command} --keep-lock");
+        assert_eq!(run_pass(&harness, &command).await, [20, 0, 10, 0]);
         assert_collections_are_equal(&harness).await;
+        assert_eq!(run_pass(&harness, &filtered_command).await, [100, 0, 0, 0]);
 
         upsert_source_points(&harness, [70], 0).await;
         match state_flag {

@@ -242,3 +242,20 @@ async fn sparse_vectors_are_copied_and_compared() {
         .await;
     assert_eq!(page["points"][2]["vector"], build_vectors(4));
 }
+
+#[tokio::test]
+async fn index_equals_its_copy_in_every_form_of_its_stop_words() {
+    let harness = Harness::start_cluster(1).await;
+    let mut source = MockQdrant::new(&[5]);
+    for (field_name, stop_words) in [
+        ("title", json!({"languages": ["english"]})),
+        ("summary", json!({"languages": [], "custom": ["a"]})),
+    ] {
+        let params = json!({"type": "text", "tokenizer": "word", "stopwords": stop_words});
+        source.info["payload_schema"][field_name] = json!({"data_type": "text", "params": params});
+    }
+    let command = source.start_server().await;
+    for flags in ["", " --update", " --verify"] {
+        harness.run_command(&format!("{command}{flags}")).await;
+    }
+}
