@@ -104,3 +104,23 @@ def test_deleting_a_point_revokes_its_token(cluster: DevCluster, protocol: str) 
     admin.delete("other", [2])
     with expect_error(401, "`value_exists`"):
         client.count("own")
+
+
+def test_migration_token_requires_the_access_of_the_lock(cluster: DevCluster) -> None:
+    token = "00000000-0000-4000-8000-000000000001"
+    with cluster.connect_http(0) as http:
+        http.headers["api-key"] = API_KEY
+        lock = {"token": token, "source": "source"}
+        http.put("/collections/own/migration", json=lock).raise_for_status()
+        statuses = [
+            http.request(
+                method,
+                f"/collections/own/{path}?migration_token={token}",
+                json={"points": [9]},
+                headers={"api-key": key},
+            ).status_code
+            for key in [create_token(access=OWN_ACCESS), create_token(access="m")]
+            for method, path in [("POST", "points/delete"), ("DELETE", "index/key")]
+        ]
+        http.delete("/collections/own/migration").raise_for_status()
+    assert statuses == [403, 403, 200, 200]

@@ -17,8 +17,10 @@ use super::parsed_size::estimate_parsed_bytes;
 use crate::{
     BYTE_ORDER_MARK,
     admin::json_form::JsonForm,
+    client_context::ClientContext,
     errors::build_parse_error,
     requests::{check_unparsed_keys, run_conversion},
+    server::Access,
 };
 
 /// Applies after decompression.
@@ -87,8 +89,14 @@ impl Call {
             .transpose()
     }
 
+    /// A token is no secret, since the metadata of its collection has it. Its use therefore requires
+    /// the access that takes a lock.
     pub fn parse_migration_token(&self) -> Result<Option<MigrationToken>> {
-        self.parse_query_param("migration_token")
+        let token = self.parse_query_param("migration_token")?;
+        if token.is_some() {
+            ClientContext::read_current(|client| client.grant.check_access(Access::Manage, None))??;
+        }
+        Ok(token)
     }
 
     /// Parses a boolean query parameter that defaults to false.
