@@ -1,9 +1,13 @@
 """Each limit of strict mode refuses one request, and admits a similar one."""
 
+import os
+import signal
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from dev_cluster import DevCluster
+from dev_cluster import DevCluster, fetch_result
 from qdrant_client import QdrantClient, models
 from qdrant_client.common.client_exceptions import ResourceExhaustedResponse
 from reference import build_match_filter, expect_error
@@ -167,6 +171,84 @@ def test_full_collection_accepts_points_after_a_deletion(
         client.upsert(name, create_points(1, 11))
     client.delete(name, list(range(1, 9)))
     client.upsert(name, create_points(1, 11))
+
+
+def test_update_replaces_the_limits_of_all_names(cluster: DevCluster, name: str) -> None:
+    """Over gRPC, the Python client omits an empty map."""
+    client = cluster.connect_client(0, "rest")
+    terms = models.SparseVector(indices=[1, 2], values=[1, 1])
+    create_collection(client, name)
+    for key, vectors, entry in [
+        ("sparse_config", {"terms": terms}, {"max_length": 1}),
+        ("multivector_config", {"tokens": [[1.0]] * 2}, {"max_vectors": 1}),
+    ]:
+        [vector_name] = vectors
+        for replacement in [{}, {"other": entry}, {vector_name: {}}]:
+            set_limits(client, name, **{key: {vector_name: entry}})
+            set_limits(client, name, max_timeout=1000)
+            with expect_error(400, "limit of 1"):
+                upsert_vector(client, name, **vectors)
+            set_limits(client, name, **{key: replacement})
+            upsert_vector(client, name, **vectors)
+
+
+def test_groups_are_no_conditions(client: QdrantClient, name: str) -> None:
+    create_collection(client, name, filter_max_conditions=2)
+    red, blue = ({"key": "color", "match": {"value": color}} for color in ["red", "blue"])
+    for pair in [
+        [{"should": [red, blue]}],
+        [{"must": [{"must_not": [red]}]}, {"should": [blue]}],
+        [{"nested": {"key": "offers", "filter": {"must": [red, blue]}}}],
+        [{"key": "color", "is_empty": False}, red | {"values_count": {"gt": 1}, "is_null": False}],
+    ]:
+        client.count(name, models.Filter(must=pair))
+        with expect_error(400, "3 > 2"):
+            client.count(name, models.Filter(must=[*pair, red]))
+
+
+def test_concurrent_requests_stop_at_the_limits(cluster: DevCluster, name: str) -> None:
+    def count_successes(path: str, bodies: list[dict]) -> int:
+        with cluster.connect_http(0) as http, ThreadPoolExecutor(len(bodies)) as pool:
+            responses = pool.map(lambda body: http.put(path, json=body), bodies)
+            statuses = [response.status_code for response in responses]
+        assert set(statuses) <= {200, 400}
+        return statuses.count(200)
+
+    client = cluster.connect_client(0, "rest")
+    create_collection(client, name, max_payload_index_count=2, max_points_count=150)
+    indexes = [{"field_name": f"key{index}", "field_schema": "bool"} for index in range(16)]
+    assert count_successes(f"/collections/{name}/index", indexes) == 1
+    batches = [
+        {"points": [{"id": 100 * index + offset, "vector": {}} for offset in range(100)]}
+        for index in range(1, 17)
+    ]
+    assert count_successes(f"/collections/{name}/points", batches) == 2
+
+
+def test_size_limit_admits_writes_beside_an_unavailable_shard(tmp_path: Path) -> None:
+    cluster = DevCluster(tmp_path)
+    cluster.start_nodes()
+    try:
+        client, http = cluster.connect_client(0, "rest"), cluster.connect_http(0)
+        vectors = {"": models.VectorParams(size=1, distance="Dot")}
+        client.create_collection("products", vectors, shard_number=3, replication_factor=1)
+        client.upsert("products", create_points(30))
+        set_limits(client, "products", enabled=True, max_points_count=100)
+        assert len(fetch_result(http, "/collections/products/cluster")["local_shards"]) == 1
+        os.kill(cluster.node_pids[-1], signal.SIGKILL)
+        cluster.node_pids.pop()
+        point_id = next(
+            point_id
+            for point_id in range(1, 31)
+            if http.get(f"/collections/products/points/{point_id}").is_success
+        )
+        for _ in range(100):
+            client.upsert("products", create_points(1, point_id))
+        # The node's own writes may now have reached the limit.
+        with expect_error(503, "No replica of shard"):
+            client.upsert("products", create_points(1, point_id))
+    finally:
+        cluster.kill_nodes()
 
 
 def test_rates_are_limited_separately(client: QdrantClient, name: str) -> None:

@@ -12,7 +12,8 @@ use qdrant_client::qdrant::{
 };
 
 use super::tuning::{
-    CollectionTuning, Metadata, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
+    CollectionTuning, Metadata, StoredQuantization, VectorTuning, clear_omitted_limits,
+    encode_metadata, encode_tuning,
 };
 use crate::errors::{SHARD_KEYS, build_unsupported_error, reject_feature};
 use crate::{client_context::check_read_access, strict_mode::validate_limits};
@@ -140,7 +141,10 @@ pub async fn update_collection(
     let replication_factor = params
         .as_mut()
         .and_then(|params| params.replication_factor.take());
-    let tuning_patch = encode_tuning(&CollectionTuning {
+    let has_named_limits = (request.strict_mode_config.as_ref()).is_some_and(|limits| {
+        limits.multivector_config.is_some() || limits.sparse_config.is_some()
+    });
+    let mut tuning_patch = encode_tuning(&CollectionTuning {
         vectors: vector_diffs
             .into_iter()
             .map(|(vector_name, diff)| (vector_name, convert_vector_diff(diff)))
@@ -160,6 +164,10 @@ pub async fn update_collection(
         metadata: encode_metadata(metadata, true),
         ..Default::default()
     })?;
+    if has_named_limits {
+        let config = service.get_collection_config(&name).await?;
+        tuning_patch = clear_omitted_limits(&tuning_patch, &config)?;
+    }
     service
         .update_collection(
             &name,

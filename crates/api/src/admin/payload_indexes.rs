@@ -200,9 +200,10 @@ pub async fn set_index(
     key: JsonPath,
     schema: Option<FieldSchema>,
 ) -> Result<()> {
-    if schema.is_some() {
-        admit_request(service, name, Request::IndexCreation(&key)).await?;
-    }
+    let _admission = match schema {
+        Some(_) => Some(admit_request(service, name, Request::IndexCreation(&key)).await?),
+        None => None,
+    };
     service.set_payload_index(name, key, schema).await
 }
 

@@ -95,6 +95,32 @@ pub fn decode_metadata(metadata: Metadata) -> Metadata {
         .collect()
 }
 
+/// Makes each map of strict-mode limits in `patch` replace the stored one, by a null for every other
+/// name. Those include all vector names, whose limits a concurrent update may set.
+pub fn clear_omitted_limits(
+    patch: &TuningParams,
+    config: &CollectionConfig,
+) -> Result<TuningParams> {
+    let [mut patch, stored] = [patch, &config.tuning].map(|json| Value::Object(json.to_object()));
+    for (map_key, limit_key) in [
+        ("multivector_config", "max_vectors"),
+        ("sparse_config", "max_length"),
+    ] {
+        let Some(Value::Object(limits)) = patch["strict_mode"].get_mut(map_key) else {
+            continue;
+        };
+        for entry in limits.values_mut().filter_map(Value::as_object_mut) {
+            entry.entry(limit_key).or_insert(Value::Null);
+        }
+        let stored_limits = stored["strict_mode"][map_key].as_object();
+        let stored_names = stored_limits.into_iter().flat_map(|limits| limits.keys());
+        for name in stored_names.chain(config.vectors.keys()) {
+            limits.entry(name).or_insert(Value::Null);
+        }
+    }
+    encode_payload(require_object(&patch, "config")?)
+}
+
 pub fn encode_tuning<T: JsonForm>(tuning: &T) -> Result<TuningParams> {
     let json = tuning.to_json().unwrap_or_default();
     // A protobuf message can lack a value that the JSON form requires. Reject it before it is

@@ -1,5 +1,7 @@
 //! The limits on filters and formulas.
 
+use std::{collections::HashSet, mem::discriminant};
+
 use liveshard_model::{
     Condition, Conversion, Expression, FieldType, Filter, JsonPath, MatchValue, PathStep,
     Predicate, Result, Variable, extend_nested_prefix,
@@ -8,7 +10,7 @@ use liveshard_model::{
 use super::{Checker, build_violation, check_limit};
 
 impl Checker<'_> {
-    /// Returns the number of conditions. `allows_unindexed` is one of the two such limits.
+    /// Returns the number of conditions, without the groups. `allows_unindexed` is one of the two such limits.
     pub(super) fn check_filter(
         &self,
         filter: &Filter,
@@ -31,7 +33,10 @@ impl Checker<'_> {
     ) -> Result<usize> {
         let mut count = 0;
         for condition in filter.iterate_conditions() {
-            count += 1;
+            count += usize::from(!matches!(
+                condition,
+                Condition::Nested { .. } | Condition::Filter(_)
+            ));
             let mut operand_count = 0;
             match condition {
                 Condition::Field { key, predicate } => {
@@ -65,7 +70,12 @@ impl Checker<'_> {
                     )?;
                 }
                 Condition::Filter(filter) => {
-                    count += self.check_conditions(filter, prefix, requires_index)?
+                    let inner_count = self.check_conditions(filter, prefix, requires_index)?;
+                    count += if is_field_condition(filter) {
+                        1
+                    } else {
+                        inner_count
+                    };
                 }
                 Condition::HasVector(_) | Condition::Slice(_) => {}
             }
@@ -150,6 +160,30 @@ impl Checker<'_> {
             format_args!("Match one of the keys {keys:?} in the top-level `must` of its filter"),
         ))
     }
+}
+
+/// Whether `filter` is the form that `build_field_condition` gives several tests of one key.
+fn is_field_condition(filter: &Filter) -> bool {
+    let (mut first_key, mut test_kinds) = (None, HashSet::new());
+    let has_only_should = filter.should.len() == filter.iterate_conditions().count().max(1);
+    has_only_should
+        && filter.should.iter().all(|condition| {
+            let test = match condition {
+                Condition::Filter(negation) if negation.iterate_conditions().count() == 1 => {
+                    negation.must_not.first()
+                }
+                _ => Some(condition),
+            };
+            let Some(Condition::Field { key, predicate }) = test else {
+                return false;
+            };
+            let area_kind = match predicate {
+                Predicate::Geo(area) => Some(discriminant(area)),
+                _ => None,
+            };
+            *first_key.get_or_insert(key) == key
+                && test_kinds.insert((discriminant(predicate), area_kind))
+        })
 }
 
 const PREFIX_TYPE: &str = "keyword (with prefix: true)";

@@ -5,6 +5,7 @@
 
 mod filters;
 mod reads;
+mod size;
 mod usage;
 mod writes;
 
@@ -15,7 +16,9 @@ use liveshard_model::{
     WriteRequest, find_strict_mode,
 };
 use qdrant_client::qdrant::StrictModeConfig;
+use tokio::sync::OwnedMutexGuard;
 
+use self::size::SizeReservation;
 pub(crate) use self::usage::UsageTable;
 use crate::{
     admin::json_form::JsonForm, client_context::ClientContext, monitoring::trace_request,
@@ -51,18 +54,25 @@ pub(crate) enum Request<'a> {
     IndexCreation(&'a JsonPath),
 }
 
+/// Keep it until a write or an index creation has finished, so that concurrent ones count it.
+#[derive(Default)]
+pub(crate) struct Admission {
+    _growth: Option<SizeReservation>,
+    _index_creation: Option<OwnedMutexGuard<()>>,
+}
+
 /// Fails if `request` exceeds a limit of the collection `name`, and otherwise charges it to its rate limit.
 pub(crate) async fn admit_request(
     service: &dyn Service,
     name: &str,
     request: Request<'_>,
-) -> Result<()> {
+) -> Result<Admission> {
     let Some(collection) = service.find_unlocked_collection(name) else {
-        return Ok(());
+        return Ok(Admission::default());
     };
     trace_request(&collection, request);
     let Some(checker) = Checker::from_config(collection.get_config())? else {
-        return Ok(());
+        return Ok(Admission::default());
     };
     Box::pin(async {
         let (limits, cost) = match checker.check_request(request) {
@@ -70,18 +80,29 @@ pub(crate) async fn admit_request(
             // The node's map may lack an acknowledged change that allows the request.
             Err(_) => match Checker::from_config(&service.get_collection_config(name).await?)? {
                 Some(checker) => (checker.limits.clone(), checker.check_request(request)?),
-                None => return Ok(()),
+                None => return Ok(Admission::default()),
             },
         };
         let table = ClientContext::read_current(|client| client.usage.clone())?;
         let usage = table.get_usage(service, name, collection.get_id());
-        if let Request::Write(write) = request {
-            usage
-                .check_size(service, name, &limits, writes::measure_growth(write))
-                .await?;
-            return usage.charge_write(&limits, cost);
+        let mut admission = Admission::default();
+        match request {
+            Request::Write(write) => {
+                let growth = writes::measure_growth(write);
+                admission._growth =
+                    (usage.size.reserve_growth(service, name, &limits, growth)).await?;
+                usage.charge_write(&limits, cost)?;
+            }
+            Request::IndexCreation(_) if limits.max_payload_index_count.is_some() => {
+                admission._index_creation = Some(usage.wait_for_index_creations().await);
+                let config = service.get_collection_config(name).await?;
+                if let Some(checker) = Checker::from_config(&config)? {
+                    checker.check_request(request)?;
+                }
+            }
+            _ => usage.charge_read(&limits, cost)?,
         }
-        usage.charge_read(&limits, cost)
+        Ok(admission)
     })
     .await
 }

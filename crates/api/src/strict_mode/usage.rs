@@ -1,19 +1,13 @@
 //! The limits with state: rates, which each node counts by itself, and sizes.
 
-use std::{
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
-use liveshard_model::{CollectionId, CollectionSize, Error, Result, Service};
+use liveshard_model::{CollectionId, Error, Result, Service};
 use parking_lot::Mutex;
 use qdrant_client::qdrant::StrictModeConfig;
+use tokio::sync::OwnedMutexGuard;
 
-use super::build_violation;
-
-/// A node learns of the writes through other nodes after this time.
-const MAX_SIZE_AGE: Duration = Duration::from_secs(1);
+use super::size::SizeTracker;
 
 #[derive(Default)]
 pub(crate) struct UsageTable(Mutex<HashMap<CollectionId, (String, Arc<Usage>)>>);
@@ -44,8 +38,8 @@ impl UsageTable {
 pub(super) struct Usage {
     reads: Mutex<Option<TokenBucket>>,
     writes: Mutex<Option<TokenBucket>>,
-    /// The last measurement and its time, plus the writes that this node has admitted since.
-    size: Mutex<Option<(Instant, CollectionSize)>>,
+    pub size: SizeTracker,
+    index_creation: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Usage {
@@ -57,77 +51,9 @@ impl Usage {
         charge_tokens(&self.writes, "Write", limits.write_rate_limit, cost)
     }
 
-    /// Fails if the collection has reached a limit to which `growth` adds. Only a measurement refuses a write.
-    pub async fn check_size(
-        &self,
-        service: &dyn Service,
-        name: &str,
-        limits: &StrictModeConfig,
-        growth: CollectionSize,
-    ) -> Result<()> {
-        let find_reached_limit = |size: CollectionSize| {
-            [
-                (
-                    "points count",
-                    "",
-                    limits.max_points_count,
-                    size.point_count,
-                    growth.point_count,
-                ),
-                (
-                    "vector storage size",
-                    " bytes",
-                    limits.max_collection_vector_size_bytes,
-                    size.vector_bytes,
-                    growth.vector_bytes,
-                ),
-                (
-                    "payload storage size",
-                    " bytes",
-                    limits.max_collection_payload_size_bytes,
-                    size.payload_bytes,
-                    growth.payload_bytes,
-                ),
-            ]
-            .into_iter()
-            .find_map(|(quantity, unit, limit, value, addend)| {
-                Some((
-                    quantity,
-                    unit,
-                    limit.filter(|&limit| addend > 0 && value >= limit)?,
-                    value,
-                ))
-            })
-        };
-        let (point_count, vector_bytes, payload_bytes) = (u64::MAX, u64::MAX, u64::MAX);
-        if find_reached_limit(CollectionSize {
-            point_count,
-            vector_bytes,
-            payload_bytes,
-        })
-        .is_none()
-        {
-            return Ok(());
-        }
-        if let Some((time, size)) = &mut *self.size.lock()
-            && time.elapsed() < MAX_SIZE_AGE
-            && find_reached_limit(*size).is_none()
-        {
-            *size += growth;
-            return Ok(());
-        }
-        let mut size = service.measure_collection(name).await?;
-        if let Some((quantity, unit, limit, value)) = find_reached_limit(size) {
-            return Err(build_violation(
-                format_args!(
-                    "Max {quantity} limit of {limit}{unit} reached! The collection has {value}"
-                ),
-                "Delete data, or raise the limit in `strict_mode_config`",
-            ));
-        }
-        size += growth;
-        *self.size.lock() = Some((Instant::now(), size));
-        Ok(())
+    /// Returns once this node runs no other index creation in the collection.
+    pub async fn wait_for_index_creations(&self) -> OwnedMutexGuard<()> {
+        self.index_creation.clone().lock_owned().await
     }
 }
 
