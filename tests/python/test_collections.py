@@ -1,6 +1,6 @@
 import pytest
 from dev_cluster import DevCluster
-from qdrant_client import QdrantClient, models
+from qdrant_client import QdrantClient, grpc, models
 from reference import PAYLOAD_SCHEMA, POINT_COUNT, MirroredCollection, expect_error
 
 VECTOR_PARAMS = models.VectorParams(size=2, distance=models.Distance.COSINE)
@@ -88,3 +88,16 @@ def test_metadata_keeps_unsigned_integers(
     client.update_collection(name, metadata={"owner": None, "offset": -1})
     assert rest_client.get_collection(name).config.metadata == created | updated | {"offset": -1}
     assert client.get_collection(name).config.metadata["hash"] == pytest.approx(2**63)
+
+
+def test_quantization_without_a_method_is_absent(cluster: DevCluster, name: str) -> None:
+    client, empty = cluster.connect_client(0, "grpc"), grpc.QuantizationConfig()
+    params = grpc.VectorParams(size=2, distance=grpc.Dot, quantization_config=empty)
+    vectors = grpc.VectorsConfig(params=params)
+    client.grpc_collections.Create(
+        grpc.CreateCollection(
+            collection_name=name, vectors_config=vectors, quantization_config=empty
+        )
+    )
+    config = client.get_collection(name).config
+    assert (config.quantization_config, config.params.vectors.quantization_config) == (None, None)

@@ -1,5 +1,6 @@
 """Adding and removing vector names on a live collection."""
 
+from dev_cluster import DevCluster
 from qdrant_client import QdrantClient, models
 from reference import expect_error
 
@@ -79,3 +80,15 @@ def test_number_of_names_is_limited(client: QdrantClient, name: str) -> None:
         client.create_vector_name(name, "new", build_dense_config(1))
     client.delete_vector_name(name, "v7")
     client.create_vector_name(name, "new", build_dense_config(1))
+
+
+def test_rest_removes_the_unnamed_vector_only_beside_another(
+    cluster: DevCluster, name: str
+) -> None:
+    client = cluster.connect_client(0, "rest")
+    create_collection(client, name)
+    with expect_error(400, "the only vector"):
+        client.delete_vector_name(name, "")
+    client.create_vector_name(name, "new", build_dense_config(3))
+    client.delete_vector_name(name, "")
+    assert list(client.get_collection(name).config.params.vectors) == ["new"]

@@ -2,6 +2,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from dev_cluster import DevCluster
 from qdrant_client import QdrantClient, models
 from reference import (
     POINT_COUNT,
@@ -145,3 +146,27 @@ def test_rejected_batch_changes_nothing(client: QdrantClient, name: str) -> None
         with expect_error(status, text):
             client.batch_update_points(name, [deletion, operation])
     collection.assert_contents_equal()
+
+
+def test_empty_should_is_false_only_inside_nested(cluster: DevCluster, name: str) -> None:
+    """gRPC cannot tell an empty list from an absent one."""
+
+    def build_nested_filter(inner: dict) -> models.Filter:
+        return models.Filter(must=[{"nested": {"key": "offers", "filter": inner}}])
+
+    client = cluster.connect_client(0, "rest")
+    client.create_collection(name, {})
+    client.upsert(name, [models.PointStruct(id=1, vector={}, payload={"offers": [{"size": 1}]})])
+    empty = {"should": []}
+    for inner in [
+        empty,
+        {"must": [empty]},
+        {"min_should": {"conditions": [empty], "min_count": 1}},
+    ]:
+        client.delete(name, build_nested_filter(inner))
+    for matching_filter in [
+        models.Filter(**empty),
+        models.Filter(must=[empty]),
+        *map(build_nested_filter, [{}, {"must": []}, {"should": [{}]}, {"must_not": [empty]}]),
+    ]:
+        assert client.count(name, matching_filter).count == 1, matching_filter

@@ -11,7 +11,8 @@ use qdrant_client::qdrant::{self as proto, vectors_config};
 use super::{
     payload_indexes::describe_index,
     tuning::{
-        CollectionTuning, Metadata, VectorTuning, convert_metadata, decode_metadata, decode_tuning,
+        CollectionTuning, Metadata, StoredQuantization, VectorTuning, convert_metadata,
+        decode_metadata, decode_tuning,
     },
 };
 
@@ -148,11 +149,16 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
         hnsw_config: Some(hnsw_config),
         optimizer_config: Some(optimizer_config),
         wal_config: Some(wal_config),
-        quantization_config: tuning.quantization.unwrap_or_default().pop(),
+        quantization_config: describe_quantization(tuning.quantization),
         strict_mode_config: tuning.strict_mode,
         metadata: convert_metadata(&decode_metadata(tuning.metadata))?,
         rescoring_strategy: tuning.rescoring_strategy,
     })
+}
+
+/// A gRPC creation can store a message without a method, which clients cannot convert.
+fn describe_quantization(stored: Option<StoredQuantization>) -> Option<proto::QuantizationConfig> {
+    stored?.pop().filter(|config| config.quantization.is_some())
 }
 
 fn describe_sparse_vectors(
@@ -181,7 +187,7 @@ fn describe_vector(params: &VectorParams, tuning: VectorTuning) -> proto::Vector
         size: params.dimension as u64,
         distance: distance.into(),
         hnsw_config: tuning.hnsw_config,
-        quantization_config: tuning.quantization.unwrap_or_default().pop(),
+        quantization_config: describe_quantization(tuning.quantization),
         on_disk: tuning.on_disk,
         memory: tuning.memory,
         datatype: match params.datatype {

@@ -168,6 +168,22 @@ pub async fn delete_vector_name(call: Call) -> Result<UpdateResult> {
     })
 }
 
+/// An unset variable in a script gives the same path, so it never removes the only vector.
+pub async fn delete_unnamed_vector(call: Call) -> Result<UpdateResult> {
+    let (status, name) = (parse_update_status(&call)?, call.get_collection_name());
+    let config = call.service.get_collection_config(name).await?;
+    if config.vectors.keys().eq([""]) {
+        return Err(Error::InvalidInput(format!(
+            "the path names the unnamed vector, which is the only vector of `{name}`. Add its successor first"
+        )));
+    }
+    vector_names::delete_vector_name(&*call.service, name, String::new()).await?;
+    Ok(UpdateResult {
+        operation_id: None,
+        status,
+    })
+}
+
 pub async fn list_aliases(call: Call) -> Result<impl Serialize> {
     Ok(aliases::list_aliases(&*call.service, None).await?.to_json())
 }

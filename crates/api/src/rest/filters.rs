@@ -12,33 +12,46 @@ use serde_untagged::UntaggedEnumVisitor;
 use super::{
     geo_areas::{CircleBody, PolygonBody, RectangleBody},
     predicates::{Bound, MatchBody, RangeBody},
-    values::{Wire, deserialize_by_shape, unwrap_list, unwrap_optional},
+    values::{Wire, deserialize_by_shape, unwrap_list},
 };
 use crate::{errors::require_field, requests::build_field_condition};
 
+/// A part of a filter. `IS_NESTED` says whether a `nested` condition encloses it.
+struct Scoped<T, const IS_NESTED: bool>(T);
+
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a filter")]
-struct FilterBody {
-    must: Option<Wire<Vec<Condition>>>,
-    should: Option<Wire<Vec<Condition>>>,
-    must_not: Option<Wire<Vec<Condition>>>,
-    min_should: Option<MinShouldBody>,
+struct FilterBody<const IS_NESTED: bool> {
+    must: Option<Scoped<Vec<Condition>, IS_NESTED>>,
+    should: Option<Scoped<Vec<Condition>, IS_NESTED>>,
+    must_not: Option<Scoped<Vec<Condition>, IS_NESTED>>,
+    min_should: Option<MinShouldBody<IS_NESTED>>,
 }
 
 const FILTER_KEYS: &[&str] = &["must", "should", "must_not", "min_should"];
 
 #[derive(Deserialize)]
-struct MinShouldBody {
-    conditions: Wire<Vec<Condition>>,
+struct MinShouldBody<const IS_NESTED: bool> {
+    conditions: Scoped<Vec<Condition>, IS_NESTED>,
     min_count: usize,
 }
 
-impl From<FilterBody> for Filter {
-    fn from(body: FilterBody) -> Self {
+impl<const IS_NESTED: bool> From<FilterBody<IS_NESTED>> for Filter {
+    fn from(mut body: FilterBody<IS_NESTED>) -> Self {
+        // As in Qdrant, an empty `should` is false inside `nested`. That of a `Filter` is true, and
+        // must remain so for the logged ones.
+        if let Some(Scoped(should)) = &mut body.should
+            && IS_NESTED
+            && should.is_empty()
+        {
+            should.push(Condition::HasId(Default::default()));
+        }
+        let [must, should, must_not] = [body.must, body.should, body.must_not]
+            .map(|clause| clause.map_or_else(Vec::new, |clause| clause.0));
         Self {
-            must: unwrap_optional(body.must),
-            should: unwrap_optional(body.should),
-            must_not: unwrap_optional(body.must_not),
+            must,
+            should,
+            must_not,
             min_should: body.min_should.map(|clause| MinShould {
                 conditions: clause.conditions.0,
                 min_count: clause.min_count,
@@ -47,34 +60,46 @@ impl From<FilterBody> for Filter {
     }
 }
 
+impl<'de> Deserialize<'de> for Wire<Filter> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Scoped::<Filter, false>::deserialize(deserializer).map(|filter| Self(filter.0))
+    }
+}
+
 // The derived implementation alone would also accept an array, as the fields in order.
 deserialize_by_shape! {
-    Wire<Filter>, "a filter",
+    const IS_NESTED;
+    Scoped<Filter, IS_NESTED>, "a filter",
     array(_) => Err(de::Error::custom("expected a filter, got an array")),
     object(object) => {
-        let body = FilterBody::deserialize(de::value::MapAccessDeserializer::new(object))?;
-        Ok(Wire(body.into()))
+        let object = de::value::MapAccessDeserializer::new(object);
+        Ok(Scoped(FilterBody::<IS_NESTED>::deserialize(object)?.into()))
     },
 }
 
 deserialize_by_shape! {
-    Wire<Vec<Condition>>, "a condition or an array of conditions",
+    const IS_NESTED;
+    Scoped<Vec<Condition>, IS_NESTED>, "a condition or an array of conditions",
     array(array) => {
-        let conditions = Vec::<Wire<Condition>>::deserialize(SeqAccessDeserializer::new(array))?;
-        Ok(Wire(unwrap_list(conditions)))
+        let array = SeqAccessDeserializer::new(array);
+        let conditions = Vec::<Scoped<Condition, IS_NESTED>>::deserialize(array)?;
+        Ok(Scoped(conditions.into_iter().map(|condition| condition.0).collect()))
     },
-    object(mut object) => Ok(Wire(vec![read_condition(object.next_key()?, object)?])),
+    object(mut object) => {
+        Ok(Scoped(vec![read_condition::<_, IS_NESTED>(object.next_key()?, object)?]))
+    },
 }
 
 deserialize_by_shape! {
-    Wire<Condition>, "a condition",
+    const IS_NESTED;
+    Scoped<Condition, IS_NESTED>, "a condition",
     array(_) => Err(de::Error::custom("expected a condition, got an array")),
-    object(mut object) => read_condition(object.next_key()?, object).map(Wire),
+    object(mut object) => read_condition::<_, IS_NESTED>(object.next_key()?, object).map(Scoped),
 }
 
 /// The fields of every kind of condition. The fields that are present determine the kind.
 #[derive(Default)]
-struct ConditionBody {
+struct ConditionBody<const IS_NESTED: bool> {
     key: Option<String>,
     r#match: Option<MatchBody>,
     range: Option<RangeBody<Bound>>,
@@ -88,7 +113,7 @@ struct ConditionBody {
     has_vector: Option<String>,
     slice: Option<Slice>,
     nested: Option<NestedBody>,
-    filter: FilterBody,
+    filter: FilterBody<IS_NESTED>,
     /// A key that a filter cannot have. It prevents a misspelled condition from being read as the
     /// empty filter, which matches every point.
     non_filter_key: Option<String>,
@@ -97,15 +122,15 @@ struct ConditionBody {
 #[derive(Deserialize)]
 struct NestedBody {
     key: Wire<JsonPath>,
-    filter: Wire<Filter>,
+    filter: Scoped<Filter, true>,
 }
 
 /// `next_key` is the first key of `object`, which the caller has read.
-pub fn read_condition<'de, A: MapAccess<'de>>(
+pub fn read_condition<'de, A: MapAccess<'de>, const IS_NESTED: bool>(
     mut next_key: Option<String>,
     mut object: A,
 ) -> Result<Condition, A::Error> {
-    let mut body = Box::<ConditionBody>::default();
+    let mut body = Box::<ConditionBody<IS_NESTED>>::default();
     while let Some(key) = next_key {
         match &*key {
             "must" => read_field(&mut object, &key, &mut body.filter.must)?,
@@ -147,7 +172,7 @@ fn read_field<'de, A: MapAccess<'de>, T: Deserialize<'de>>(
     Ok(())
 }
 
-impl ConditionBody {
+impl<const IS_NESTED: bool> ConditionBody<IS_NESTED> {
     fn into_condition(self) -> Result<Condition> {
         let mut conditions = Vec::new();
         let mut extract_flag = |test: Option<PresenceTest>, predicate| match test? {

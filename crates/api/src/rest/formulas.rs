@@ -84,7 +84,7 @@ fn read_expression<'de, A: MapAccess<'de>>(mut object: A) -> Result<Expression, 
     let first_key = object.next_key::<String>()?;
     let name = first_key.as_deref().unwrap_or_default();
     let Some(operation) = read_operation(name, &mut object)? else {
-        let filter = Filter::from(read_condition(first_key, object)?);
+        let filter = Filter::from(read_condition::<_, false>(first_key, object)?);
         return Ok(Expression::Condition(filter.into()));
     };
     match object.next_key::<String>()? {

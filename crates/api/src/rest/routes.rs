@@ -96,6 +96,7 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         DELETE "/collections/{name}/index/{field_name}" => collections::delete_index;
         PUT "/collections/{name}/vectors/{vector_name}" => collections::create_vector_name;
         DELETE "/collections/{name}/vectors/{vector_name}" => collections::delete_vector_name;
+        DELETE "/collections/{name}/vectors/" => collections::delete_unnamed_vector;
         GET "/aliases" => collections::list_aliases;
         GET "/collections/{name}/aliases" => collections::list_collection_aliases;
         // A literal `/collections/aliases` route would shadow a collection named `aliases`.

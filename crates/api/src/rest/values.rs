@@ -104,16 +104,17 @@ impl<'de> Deserialize<'de> for Wire<VectorSelector> {
 /// `UntaggedEnumVisitor` would add a dynamic call per element and per level of nesting.
 macro_rules! deserialize_by_shape {
     (
+        $(const $flag:ident;)?
         $output:ty, $expected:literal,
         array($array:pat) => $from_array:expr,
         object($object:pat) => $from_object:expr,
         $(id($id:ident) => $from_id:expr,)?
     ) => {
-        impl<'de> serde::Deserialize<'de> for $output {
+        impl<'de, $(const $flag: bool)?> serde::Deserialize<'de> for $output {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                struct ShapeVisitor;
+                struct ShapeVisitor<$(const $flag: bool)?>;
 
-                impl<'de> serde::de::Visitor<'de> for ShapeVisitor {
+                impl<'de, $(const $flag: bool)?> serde::de::Visitor<'de> for ShapeVisitor<$($flag)?> {
                     type Value = $output;
 
                     fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
@@ -147,7 +148,7 @@ macro_rules! deserialize_by_shape {
                     })?
                 }
 
-                deserializer.deserialize_any(ShapeVisitor)
+                deserializer.deserialize_any(ShapeVisitor::<$($flag)?>)
             }
         }
     };

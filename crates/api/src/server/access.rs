@@ -78,6 +78,7 @@ pub(super) fn get_rest_access(method: &Method, route: &str) -> Access {
             "/index/{field_name}"
             | "/shards/{id}/snapshots/{snapshot}"
             | "/snapshots/{snapshot}"
+            | "/vectors/"
             | "/vectors/{vector_name}",
         ) => WriteStorage,
         ("GET", "/backups/windows" | "/migration" | "/split") => return Access::GlobalRead,
