@@ -10,7 +10,7 @@
 from cluster version 5, because a score would otherwise depend on the release of the replica that answers.
 
 **Tests.** `test_idf_counts_no_empty_vector`, which fails with release 0.4.0, and the index's comparison with its reference.
-`test_bm25_documents_are_ranked` expected the former `N`.
+`test_bm25_documents_are_ranked` and the reference of the fault tests in `snapshots/sparse_vectors.rs` expected the former `N`.
 
 **Cost.** One more pass over the postings of a new segment, and 4 bytes per empty vector. The time was not measured.
 

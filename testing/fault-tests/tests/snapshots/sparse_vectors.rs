@@ -106,7 +106,8 @@ impl Reference<'_> {
         is_match: impl Fn(u64) -> bool,
     ) -> Vec<(PointId, f32)> {
         let vectors = (self.points.iter())
-            .filter_map(|(&key, vector)| Some((key, vector.as_ref()?.as_sparse()?)));
+            .filter_map(|(&key, vector)| Some((key, vector.as_ref()?.as_sparse()?)))
+            .filter(|(_, vector)| !vector.indexes.is_empty());
         let vector_count = vectors.clone().count() as f64;
         let terms = Vec::from_iter(query.iterate_elements().map(|(index, value)| {
             let frequency = (vectors.clone())
