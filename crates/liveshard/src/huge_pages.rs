@@ -1,13 +1,11 @@
-//! Decides which memory of a node uses huge pages.
+//! Maps the program text with huge pages.
 
 use std::{io, ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
+use liveshard_runtime::MIN_HUGE_PAGE_MEMORY_BYTES;
 use procfs::process::Process;
 
-/// A smaller node uses none. The freed part of a huge page stays charged to the cgroup until the kernel
-/// splits it, but the measurement of the available memory omits it. See `journal/decisions/memory.md`.
-const MIN_MEMORY_BYTES: u64 = 1 << 30;
 /// `build.rs` aligns the segments of the executable to this size.
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
 /// Since Linux 6.1. The `libc` crate defines it only for glibc.
@@ -16,17 +14,15 @@ const MADV_COLLAPSE: libc::c_int = 25;
 const MAX_COLLAPSE_ATTEMPT_COUNT: u32 = 4;
 const COLLAPSE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-pub fn configure_huge_pages(available_bytes: u64) -> Result<()> {
-    if available_bytes < MIN_MEMORY_BYTES {
-        return rustix::thread::disable_transparent_huge_pages(true)
-            .context("cannot disable huge pages");
+pub fn configure_huge_pages(available_bytes: u64) {
+    if available_bytes < MIN_HUGE_PAGE_MEMORY_BYTES {
+        return;
     }
     tokio::task::spawn_blocking(|| {
         if let Err(error) = collapse_program_text() {
             tracing::debug!(%error, "cannot map the program text with huge pages");
         }
     });
-    Ok(())
 }
 
 /// A thread that wakes for one message executes code from hundreds of pages, and each is a

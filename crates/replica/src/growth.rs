@@ -5,30 +5,29 @@ use std::sync::Arc;
 use bytes::Bytes;
 use liveshard_model::{Error, MapVersion, PayloadUpdate, PointChange, PointId, Result};
 use liveshard_runtime::Runtime;
-use liveshard_storage::{ShardWrite, View, measure_repeated_merge};
+use liveshard_storage::{PointWrite, ReplicaStore, ShardWrite, View, measure_repeated_merge};
 
-use crate::{ShardCommand, ShardReplica, state_machine::DECODING_COST_NS_PER_BYTE};
+use crate::{ShardCommand, state_machine::DECODING_COST_NS_PER_BYTE};
 
-/// Returns `None` for an upsert, whose decoding would copy all its vectors.
-fn decode_unless_upsert(command: &[u8]) -> Option<ShardCommand> {
+/// Returns `None` unless `command` is an upsert, whose decoding would copy all its vectors.
+fn count_upserted_points(command: &[u8]) -> Option<u64> {
     // These are the indexes of `ShardCommand::Write`, `Upsert` and `ConditionalUpsert`.
-    match postcard::from_bytes::<(u32, MapVersion, u32)>(command) {
-        Ok((0, _, 0 | 2)) => None,
-        _ => postcard::from_bytes(command).ok(),
+    match postcard::from_bytes::<(u32, MapVersion, u32, u64)>(command) {
+        Ok((0, _, 0 | 2, point_count)) => Some(point_count),
+        _ => None,
     }
 }
 
 /// `ShardCommand::is_growth` of the serialized `command`.
 pub(crate) fn is_growth(command: &[u8]) -> bool {
-    decode_unless_upsert(command).is_none_or(|command| command.is_growth())
+    count_upserted_points(command).is_some()
+        || (postcard::from_bytes(command).ok())
+            .is_none_or(|command: ShardCommand| command.is_growth())
 }
 
-/// Whether the serialized `command` may insert a point that `replica` lacks.
-pub async fn has_new_point(replica: &ShardReplica, command: Bytes) -> bool {
-    let (store, cost_ns) = (
-        replica.get_store(),
-        command.len() * DECODING_COST_NS_PER_BYTE,
-    );
+/// Whether the serialized `command` may insert a point that `store` lacks, or a vector that its point lacks.
+pub async fn has_new_point(store: &ReplicaStore, command: Bytes) -> bool {
+    let cost_ns = command.len() * DECODING_COST_NS_PER_BYTE;
     let view = store.load_view();
     let find_new_point = move || match postcard::from_bytes(&command) {
         Ok(ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. }) => {
@@ -40,48 +39,95 @@ pub async fn has_new_point(replica: &ShardReplica, command: Bytes) -> bool {
 }
 
 fn inserts_point(view: &View, write: &ShardWrite) -> bool {
+    let has_insertion = |points: &[PointWrite], allows_insert| {
+        points.iter().any(|point| match view.find_row(point.id) {
+            None => allows_insert,
+            Some(row) => (point.vectors.iter()).any(|(name, _)| {
+                (view.get_vector_column(name)).is_none_or(|column| !column.get_rows().contains(row))
+            }),
+        })
+    };
     match write {
-        ShardWrite::ConditionalUpsert { condition, .. } if !condition.allows_insert => false,
-        ShardWrite::Upsert(points) | ShardWrite::ConditionalUpsert { points, .. } => {
-            points.iter().any(|point| view.find_row(point.id).is_none())
+        ShardWrite::Upsert(points) => has_insertion(points, true),
+        ShardWrite::ConditionalUpsert { points, condition } => {
+            has_insertion(points, condition.allows_insert)
         }
+        ShardWrite::UpdateVectors { points, .. } => has_insertion(points, false),
         ShardWrite::Batch(writes) => writes.iter().any(|write| inserts_point(view, write)),
         ShardWrite::WithValueLimit(write) => inserts_point(view, write),
-        ShardWrite::Change { .. }
-        | ShardWrite::ChangeVersions { .. }
-        | ShardWrite::UpdateVectors { .. } => false,
+        ShardWrite::Change { .. } | ShardWrite::ChangeVersions { .. } => false,
     }
 }
 
-/// Returns the size of the records that `command` stores without containing them: the copies of one
-/// payload for many points or array elements, and the unchanged parts of the points in `view`.
-/// Fails only with `Error::Overloaded`.
-pub async fn estimate_rewritten_bytes(
-    runtime: &Runtime,
-    view: &Arc<View>,
-    command: &[u8],
-) -> Result<u64> {
-    let Some(ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. }) =
-        decode_unless_upsert(command)
-    else {
-        return Ok(0);
-    };
-    let estimated_bytes = estimate_write(view, &write);
-    if !write.has_repeated_merge() {
-        return Ok(estimated_bytes as u64);
+/// What it takes to apply one command. A leader computes it once, and admits the command by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriteCost {
+    /// The size of the log entry.
+    pub command_bytes: u64,
+    /// The size of the records that the command stores without containing them: the copies of one
+    /// payload for many points or array elements, and the unchanged parts of its points.
+    pub rewritten_bytes: u64,
+    /// Counts a point once per mention, also in a deletion.
+    pub point_count: u64,
+}
+
+impl WriteCost {
+    /// The cost of the serialized `command` on `view`. Fails only with `Error::Overloaded`.
+    pub async fn from_command(
+        runtime: &Runtime,
+        view: &Arc<View>,
+        command: &Bytes,
+    ) -> Result<Self> {
+        let mut cost = Self {
+            command_bytes: command.len() as u64,
+            ..Self::default()
+        };
+        if let Some(point_count) = count_upserted_points(command) {
+            return Ok(Self {
+                point_count,
+                ..cost
+            });
+        }
+        let (cost_ns, job_view, command) = (
+            command.len() * DECODING_COST_NS_PER_BYTE,
+            view.clone(),
+            command.clone(),
+        );
+        let decode_write = move || match postcard::from_bytes(&command) {
+            Ok(ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. }) => {
+                Some((estimate_write(&job_view, &write), write))
+            }
+            _ => None,
+        };
+        let Some((mut rewritten_bytes, write)) = runtime.run_apply_job(cost_ns, decode_write).await
+        else {
+            return Ok(cost);
+        };
+        cost.point_count = write.count_points() as u64;
+        if write.has_repeated_merge() {
+            match measure_repeated_merge(runtime, view, write).await {
+                Ok(byte_count) => rewritten_bytes = byte_count,
+                Err(error @ Error::Overloaded(_)) => return Err(error),
+                // The apply meets the same limit or corrupt record, and decides the outcome.
+                Err(_) => {}
+            }
+        }
+        cost.rewritten_bytes = rewritten_bytes as u64;
+        Ok(cost)
     }
-    match measure_repeated_merge(runtime, view, write).await {
-        Ok(byte_count) => Ok(byte_count as u64),
-        Err(error @ Error::Overloaded(_)) => Err(error),
-        // The apply meets the same limit or corrupt record, and decides the outcome.
-        Err(_) => Ok(estimated_bytes as u64),
+
+    /// The size that the command adds to the memtables and the files of each replica.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.command_bytes + self.rewritten_bytes
     }
 }
 
 fn estimate_write(view: &View, write: &ShardWrite) -> usize {
     // A point whose vectors change is stored again as a whole.
     let estimate_point = |row| view.get_payload_len(row) + view.estimate_vector_bytes(Some(row));
-    let estimate_change = |id: PointId, change: &PointChange| match (change, view.find_row(id)) {
+    let find_row =
+        |id, change: &PointChange| (*change != PointChange::Delete).then(|| view.find_row(id))?;
+    let estimate_change = |id: PointId, change: &PointChange| match (change, find_row(id, change)) {
         (PointChange::UpdatePayload(update), Some(row))
             if !matches!(update, PayloadUpdate::Replace(_)) =>
         {

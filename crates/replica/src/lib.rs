@@ -17,7 +17,7 @@ mod state_machine;
 
 pub use archive::{ArchiveChange, CommandKind, CommandStamp};
 pub use command::{ShardCommand, ShardResponse};
-pub use growth::{estimate_rewritten_bytes, has_new_point};
+pub use growth::{WriteCost, has_new_point};
 pub use replay::{Replay, Replayer, replay_log};
 pub use schema::is_schema_outdated;
 pub use shard_replica::{ShardReplica, to_member};

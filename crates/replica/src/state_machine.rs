@@ -22,6 +22,7 @@ use crate::{
     ArchiveChange, CommandStamp, Cutover, ShardCommand, ShardResponse,
     archive::mark_cutover,
     checkpoint_state::{CheckpointState, TaggedShardFields},
+    has_new_point,
     restore_state::RestoreState,
     snapshot_hashes::SnapshotHashes,
     split::{AppliedCutover, CommandFeeds},
@@ -234,11 +235,16 @@ impl StateMachine for ShardStateMachine {
             .execute_command(index, command, stamp.is_some())
             .await?;
         if let ShardResponse::Applied | ShardResponse::Skipped(_) = response {
-            self.0.feeds.publish_command(index, &encoded_command);
+            let account = self.0.store.get_runtime().get_memory_account();
+            (self.0.feeds).publish_command(account, index, &encoded_command);
         }
         Ok(postcard::to_stdvec(&response)
             .map_err(io::Error::other)?
             .into())
+    }
+
+    async fn lacks_memory(&mut self, command: Bytes) -> bool {
+        has_new_point(&self.0.store, command).await
     }
 
     fn publish_state(&mut self) {

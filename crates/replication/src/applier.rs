@@ -1,18 +1,21 @@
 //! The apply loop of one group.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, time::Duration};
 
 use futures::FutureExt;
 use liveshard_raft::{Entry, LogId, MAX_APPEND_BYTES};
 use liveshard_runtime::{Backoff, Task};
 use liveshard_wal::WalError;
+use tokio::time::sleep;
 
 use crate::{
-    Applied, Group, ProposeError, StateMachine,
+    Applied, Group, GroupStatus, ProposeError, StateMachine,
     byte_budget::Reservation,
     checkpoint::{ReplicationState, read_entries},
     deduplication::decode_command,
 };
+
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) type Outcome = Result<Applied, ProposeError>;
 
@@ -22,6 +25,8 @@ pub(crate) struct Applier {
     state: ReplicationState,
     /// It never waits for memory, because the shards that hold it may depend on its commands.
     is_metadata_group: bool,
+    /// Whether the next entry waits for memory.
+    lacks_memory: bool,
     checkpoint_task: Option<Task<Backoff>>,
     /// The checkpoint task returns the next value.
     checkpoint_backoff: Backoff,
@@ -41,6 +46,7 @@ impl Applier {
             state_machine,
             state,
             is_metadata_group,
+            lacks_memory: false,
             checkpoint_task: None,
             checkpoint_backoff: Backoff::for_background(),
         }
@@ -80,10 +86,10 @@ impl Applier {
             if std::mem::replace(&mut has_just_applied, true) {
                 tokio::task::yield_now().await;
             }
-            let _reservation;
+            let reservation;
             if entries.is_empty() {
                 let mut statuses = self.group.subscribe_status();
-                _reservation = tokio::select! {
+                reservation = tokio::select! {
                     biased;
                     () = std::future::ready(()), if self.is_metadata_group => None,
                     reservation = reserve_for_replay(&self.group, indexes.start) => reservation,
@@ -95,7 +101,12 @@ impl Applier {
                 entries = stored_entries;
             } else {
                 let byte_count = entries.iter().map(|entry| entry.payload.0.len()).sum();
-                _reservation = Some(shared.context.entry_memory.charge_cached_bytes(byte_count));
+                reservation = Some(shared.context.entry_memory.charge_cached_bytes(byte_count));
+            }
+            if !self.retain_fitting_entries(&mut entries).await {
+                drop(reservation);
+                sleep(MEMORY_POLL_INTERVAL).await;
+                continue;
             }
             // The owner of a stopped group may close its store to interrupt a command.
             if let Err(error) = self.apply_batch(entries).await
@@ -109,6 +120,33 @@ impl Applier {
         if let Some(task) = self.checkpoint_task {
             task.await;
         }
+    }
+
+    /// Ends `entries` before the first command for which a follower lacks the memory. Returns whether
+    /// any remain. A leader applies all, because the deletions that free memory wait behind them.
+    async fn retain_fitting_entries(&mut self, entries: &mut Vec<Entry>) -> bool {
+        let account = self.group.0.context.runtime.get_memory_account();
+        let mut fitting_count = entries.len();
+        let must_wait =
+            |status: GroupStatus| !status.is_leader && account.is_overfull(!status.has_caught_up);
+        if account.is_overfull(true) && must_wait(self.group.get_status()) {
+            for (position, entry) in entries.iter().enumerate() {
+                if let Some(command) = entry.to_command()
+                    && (self.state_machine.lacks_memory(decode_command(&command).1)).await
+                {
+                    fitting_count = position;
+                    break;
+                }
+            }
+        }
+        let lacks_memory = fitting_count == 0 && !entries.is_empty();
+        if lacks_memory && !self.lacks_memory {
+            let replica_id = self.group.get_member().replica_id;
+            tracing::warn!(%replica_id, "too little memory to apply new points; delete points, or add memory or peers");
+        }
+        self.lacks_memory = lacks_memory;
+        entries.truncate(fitting_count);
+        !lacks_memory
     }
 
     /// If the entries are unreadable, asks the group's owner for a checkpoint that covers them. The

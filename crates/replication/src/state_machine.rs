@@ -22,6 +22,12 @@ pub trait StateMachine: Send + 'static {
     /// group is already stopping.
     async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes>;
 
+    /// Whether applying `command` could exhaust the node's memory. A follower then waits, and lags.
+    /// Called only while `MemoryAccount::is_overfull` holds.
+    async fn lacks_memory(&mut self, _command: Bytes) -> bool {
+        false
+    }
+
     /// Makes all applied commands visible to readers. Called after each batch, before its
     /// proposals and read barriers complete.
     fn publish_state(&mut self);

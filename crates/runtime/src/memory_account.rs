@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use strum::EnumCount;
 use tokio::time::Instant;
 
 use crate::Platform;
@@ -23,12 +24,16 @@ const MAX_POINT_PART_COUNT: u64 = 36;
 const MAX_INDEXED_PART_COUNT: u64 = 38;
 /// A further replica may take the points this far, so that a full node can still restore redundancy.
 const MAX_REPLICA_PART_COUNT: u64 = 42;
-/// Less available memory than this, or than `MAX_SHORTAGE_BYTES`, is a shortage.
+/// Above this and `MIN_CONSUMER_BYTES`, a follower applies no new points, whatever is measured.
+const MAX_APPLIED_PART_COUNT: u64 = 46;
+/// Each `MemoryConsumer` may hold this much, and one part, whatever others have borrowed.
+const MIN_CONSUMER_BYTES: u64 = 8 << 20;
+/// Less available memory than this, or than `MAX_SHORTAGE_BYTES`, is a shortage. Half of it is exhaustion.
 const SHORTAGE_PART_COUNT: u64 = 10;
 const MAX_SHORTAGE_BYTES: u64 = 512 << 20;
 /// The next measurement precedes the time at which this allocation rate would cause a shortage.
 const MAX_ALLOCATED_BYTES_PER_MS: u64 = 2 << 20;
-const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One measurement of the memory of the process.
@@ -57,6 +62,21 @@ pub enum MemoryShare {
     Requests,
     /// Shrinks as the points grow. It lends nothing, because a borrower may wait for its capacity.
     Memtables,
+}
+
+/// A use of memory that others cause, so that it cannot wait. It borrows from `MemoryShare::Requests`.
+#[derive(Clone, Copy, Debug, EnumCount)]
+pub enum MemoryConsumer {
+    /// The buffers of clients' connections, unless they are anonymous.
+    Connections,
+    /// The large requests of peers, while their fragments arrive.
+    IncompleteRequests,
+    /// The writes that other coordinators have sent to this node's leaders.
+    Proposals,
+    /// Like `Proposals`, for the commands that store nothing.
+    Deletions,
+    /// The commands of parents that their children have not applied.
+    SplitBacklogs,
 }
 
 impl MemoryShare {
@@ -113,17 +133,24 @@ pub struct MemoryAccount {
     /// Of the latest `MemorySample`.
     limit_bytes: AtomicU64,
     point_bytes: AtomicU64,
+    /// A high estimate of the replicas that are being loaded.
+    loading_bytes: AtomicU64,
+    /// Includes `consumer_bytes`.
     borrowed_bytes: AtomicU64,
+    consumer_bytes: [AtomicU64; MemoryConsumer::COUNT],
     start_time: Instant,
     /// Since `start_time`.
     next_sample_time_ms: AtomicU64,
     has_shortage: AtomicBool,
+    is_exhausted: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
 enum ChargeKind {
     Points,
+    Loading,
     Borrowed,
+    Consumer(MemoryConsumer),
 }
 
 /// Resident or borrowed memory. Dropping it releases the charge.
@@ -140,10 +167,13 @@ impl MemoryAccount {
             total_bytes: AtomicU64::new(0),
             limit_bytes: AtomicU64::new(u64::MAX),
             point_bytes: AtomicU64::new(0),
+            loading_bytes: AtomicU64::new(0),
             borrowed_bytes: AtomicU64::new(0),
+            consumer_bytes: Default::default(),
             start_time: Instant::now(),
             next_sample_time_ms: AtomicU64::new(0),
             has_shortage: AtomicBool::new(false),
+            is_exhausted: AtomicBool::new(false),
         }
     }
 
@@ -181,6 +211,7 @@ impl MemoryAccount {
         let available_bytes = self.measure_available_bytes();
         let shortage_bytes = MAX_SHORTAGE_BYTES.min(self.convert_to_bytes(SHORTAGE_PART_COUNT));
         (self.has_shortage).store(available_bytes < shortage_bytes, Relaxed);
+        (self.is_exhausted).store(available_bytes < shortage_bytes / 2, Relaxed);
         available_bytes.saturating_sub(shortage_bytes)
     }
 
@@ -191,6 +222,18 @@ impl MemoryAccount {
             return false;
         }
         self.sample_when_due();
+        self.has_shortage.load(Relaxed)
+    }
+
+    /// Whether almost no memory is measured to be available, whatever uses it. The node then refuses new
+    /// work that allocates. See `journal/decisions/memory-backstop.md`.
+    pub fn is_exhausted(&self) -> bool {
+        self.sample_when_due();
+        self.is_exhausted.load(Relaxed)
+    }
+
+    /// Whether the latest sample showed a shortage, whatever the size of the points.
+    pub(crate) fn was_memory_short(&self) -> bool {
         self.has_shortage.load(Relaxed)
     }
 
@@ -246,9 +289,22 @@ impl MemoryAccount {
         self.convert_to_bytes(MAX_POINT_PART_COUNT)
     }
 
-    /// Whether new points must be refused. Committed entries are applied regardless.
+    /// Whether new points must be refused. Committed entries are applied until `is_overfull`.
     pub fn is_full(&self) -> bool {
         self.get_point_bytes() > self.get_point_limit_bytes()
+    }
+
+    /// Whether further points could end the process. Leaders admit too few for that, unless they have
+    /// missed the reports of this node. Replicas that are being loaded count if `includes_loads`.
+    pub fn is_overfull(&self, includes_loads: bool) -> bool {
+        let max_bytes = self.convert_to_bytes(MAX_APPLIED_PART_COUNT) + MIN_CONSUMER_BYTES;
+        let loading_bytes = u64::from(includes_loads) * self.loading_bytes.load(Relaxed);
+        self.get_point_bytes() + loading_bytes > max_bytes || self.is_full() && self.has_shortage()
+    }
+
+    /// Keeps the replicas that a start has loaded first from filling the memory of this one.
+    pub fn charge_loading_replica(self: &Arc<Self>, byte_count: u64) -> MemoryCharge {
+        self.create_charge(ChargeKind::Loading, byte_count)
     }
 
     /// Whether indexes may grow. Otherwise they omit new terms, and reads use the records.
@@ -270,6 +326,44 @@ impl MemoryAccount {
         (byte_count <= free_bytes)
             .then(create_charge)
             .ok_or(free_bytes)
+    }
+
+    pub fn get_consumer_bytes(&self, consumer: MemoryConsumer) -> u64 {
+        self.consumer_bytes[consumer as usize].load(Relaxed)
+    }
+
+    /// Returns a quarter of the requests' share, or less if other work has borrowed most of that share.
+    pub fn get_consumer_limit_bytes(&self, consumer: MemoryConsumer) -> u64 {
+        let quarter_bytes = self.get_max_share_bytes(MemoryShare::Requests) / 4;
+        let other_bytes =
+            (self.get_borrowed_bytes()).saturating_sub(self.get_consumer_bytes(consumer));
+        let min_bytes = self.convert_to_bytes(1).max(MIN_CONSUMER_BYTES);
+        ((3 * quarter_bytes)
+            .saturating_sub(other_bytes)
+            .min(quarter_bytes))
+        .max(min_bytes)
+    }
+
+    /// Ignores the limit of `consumer`.
+    pub fn charge_consumer(
+        self: &Arc<Self>,
+        consumer: MemoryConsumer,
+        byte_count: u64,
+    ) -> MemoryCharge {
+        self.create_charge(ChargeKind::Consumer(consumer), byte_count)
+    }
+
+    /// Succeeds while `consumer` is within its limit, whatever `byte_count` is, so that small charges
+    /// starve no large one. The error is that limit.
+    pub fn try_charge_consumer(
+        self: &Arc<Self>,
+        consumer: MemoryConsumer,
+        byte_count: u64,
+    ) -> Result<MemoryCharge, u64> {
+        let limit_bytes = self.get_consumer_limit_bytes(consumer);
+        (self.get_consumer_bytes(consumer) <= limit_bytes)
+            .then(|| self.charge_consumer(consumer, byte_count))
+            .ok_or(limit_bytes)
     }
 
     /// Borrows `byte_count` bytes for temporary work, if the points and other work leave them.
@@ -320,11 +414,16 @@ impl MemoryCharge {
     /// Ignores all limits.
     pub fn set_byte_count(&mut self, byte_count: u64) {
         let old_byte_count = std::mem::replace(&mut self.byte_count, byte_count);
+        let (account, added_bytes) = (&self.account, byte_count.wrapping_sub(old_byte_count));
+        if let ChargeKind::Consumer(consumer) = self.kind {
+            account.consumer_bytes[consumer as usize].fetch_add(added_bytes, Relaxed);
+        }
         let total_bytes = match self.kind {
-            ChargeKind::Points => &self.account.point_bytes,
-            ChargeKind::Borrowed => &self.account.borrowed_bytes,
+            ChargeKind::Points => &account.point_bytes,
+            ChargeKind::Loading => &account.loading_bytes,
+            ChargeKind::Borrowed | ChargeKind::Consumer(_) => &account.borrowed_bytes,
         };
-        total_bytes.fetch_add(byte_count.wrapping_sub(old_byte_count), Relaxed);
+        total_bytes.fetch_add(added_bytes, Relaxed);
     }
 }
 

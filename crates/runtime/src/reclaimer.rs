@@ -88,7 +88,7 @@ impl Reclaimer {
     pub fn enqueue_drop(&self, value: impl Send + 'static) {
         self.trash
             .platform
-            .submit_job(Pool::Background, Box::new(|| drop(value)));
+            .submit_job(Pool::Flush, Box::new(|| drop(value)));
     }
 
     /// Waits until all earlier removals have completed or failed.

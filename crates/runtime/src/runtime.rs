@@ -49,6 +49,9 @@ pub enum Pool {
     SlowApply,
     /// Low-priority threads, which replace `Query` in the [`RequestScope`] of an expensive request.
     Expensive,
+    /// Low-priority threads for flushes and drops. They free the memory that writes wait for, so they
+    /// must not queue behind the jobs of `Background`.
+    Flush,
     /// Low-priority threads for index builds, merges and training.
     Background,
 }

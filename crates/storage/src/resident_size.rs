@@ -1,5 +1,5 @@
-//! Estimates the memory of a replica's points, without its memtables. Only live rows count, because
-//! new points reuse the memory of deleted ones. See `journal/decisions/memory-account.md`.
+//! Estimates the memory of a replica's points, without its memtables. See
+//! `journal/decisions/memory-account.md`.
 
 use crate::{VectorColumn, View};
 
@@ -9,8 +9,22 @@ const POINT_BYTES: u64 = 48;
 const RECORD_BYTES: u64 = 24;
 /// The codes of a vector that is in no segment yet take this, and 2 bits per dimension.
 const MIN_CODE_BYTES: u64 = 64;
+/// What a row without a point keeps in the arrays of ids and versions, of one log, and of one field index.
+const VACANT_POINT_BYTES: u64 = 16;
+const VACANT_RECORD_BYTES: u64 = 12;
+const VACANT_FIELD_BYTES: u64 = 8;
 
 impl View {
+    /// Arrays keep their size for the `row_capacity` rows that have had points, until new points reuse
+    /// them. In the child of a split, those are the rows of its whole parent.
+    pub(crate) fn estimate_vacant_bytes(&self, row_capacity: u64) -> u64 {
+        let row_bytes = VACANT_POINT_BYTES
+            + VACANT_RECORD_BYTES * (1 + self.iterate_vector_columns().count() as u64)
+            + VACANT_FIELD_BYTES * self.field_indexes.len() as u64;
+        row_capacity.saturating_sub(self.get_live_rows().len() as u64) * row_bytes
+    }
+
+    /// The memory of the live rows.
     pub(crate) fn estimate_resident_bytes(&self) -> u64 {
         let row_count = self.get_live_rows().len();
         let field_bytes = (self.field_indexes.iter())

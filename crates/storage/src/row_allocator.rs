@@ -30,6 +30,11 @@ impl RowAllocator {
         }
     }
 
+    /// Returns the number of live, retired and free rows.
+    pub fn get_row_capacity(&self) -> u64 {
+        self.next_row.into()
+    }
+
     pub fn allocate_row(&mut self) -> Row {
         if let Some(row) = self.free_rows.min() {
             self.free_rows.remove(row);

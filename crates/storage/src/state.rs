@@ -35,7 +35,11 @@ pub(crate) struct State {
     pub row_allocator: RowAllocator,
     pub checkpoints: CheckpointQueue,
     pub memtable_usage: MemtableUsage,
-    point_memory: MemoryCharge,
+    pub point_memory: MemoryCharge,
+    /// The buffers that were flushed during a partial write, and that the published view still has.
+    retained_buffer_memory: MemoryCharge,
+    /// `View::get_buffered_bytes` before the partial write.
+    published_buffer_bytes: u64,
     /// While field indexes are being built: the rows whose changes they have not seen yet.
     pub payload_changes: Option<RoaringBitmap>,
     /// While a sparse segment is being built: the rows that have been removed since its start.
@@ -52,11 +56,16 @@ impl State {
         layouts: Vec<Layout>,
         now: Instant,
     ) -> Self {
-        let mut point_memory = context.runtime.get_memory_account().create_point_memory();
-        point_memory.set_byte_count(view.estimate_resident_bytes());
+        let account = context.runtime.get_memory_account();
+        let row_allocator = RowAllocator::new(view.get_live_rows());
+        let vacant_bytes = view.estimate_vacant_bytes(row_allocator.get_row_capacity());
+        let mut point_memory = account.create_point_memory();
+        point_memory.set_byte_count(view.estimate_resident_bytes() + vacant_bytes);
         Self {
             point_memory,
-            row_allocator: RowAllocator::new(view.get_live_rows()),
+            retained_buffer_memory: account.borrow_bytes(0, 0),
+            published_buffer_bytes: 0,
+            row_allocator,
             checkpoints: CheckpointQueue::new(&context),
             memtable_usage: MemtableUsage::new(context.memtable_budget.clone()),
             has_partial_write: false,
@@ -211,11 +220,22 @@ impl State {
 
     pub fn update_memory_usage(&mut self) {
         let resident_bytes = self.view.estimate_resident_bytes();
-        self.point_memory.set_byte_count(resident_bytes);
+        let vacant_bytes = (self.view).estimate_vacant_bytes(self.row_allocator.get_row_capacity());
+        (self.point_memory).set_byte_count(resident_bytes + vacant_bytes);
         let row_count = self.view.get_live_rows().len() as u64;
         (self.checkpoints.table_space).update_reservation(row_count, resident_bytes);
-        self.memtable_usage
-            .set_used_bytes(self.view.get_buffered_bytes());
+        let (buffered_bytes, mut retained_bytes) = (self.view.get_buffered_bytes(), 0);
+        if self.has_partial_write {
+            // Only the end of the write frees them, so it must not wait for them as for memtables.
+            let flushed_bytes =
+                (self.memtable_usage.get_used_bytes()).saturating_sub(buffered_bytes);
+            retained_bytes = (self.retained_buffer_memory.get_byte_count() + flushed_bytes)
+                .min(self.published_buffer_bytes);
+        } else {
+            self.published_buffer_bytes = buffered_bytes;
+        }
+        self.retained_buffer_memory.set_byte_count(retained_bytes);
+        self.memtable_usage.set_used_bytes(buffered_bytes);
     }
 
     fn append_payload(&mut self, update: FieldUpdate) {

@@ -98,6 +98,11 @@ impl ReplicaStore {
         self.replica.published_view.load_full()
     }
 
+    /// The estimated memory of the points, as it is charged to the node's account.
+    pub fn get_point_memory_bytes(&self) -> u64 {
+        self.replica.state.lock().point_memory.get_byte_count()
+    }
+
     /// Level-triggered and cheap. Indexes outside `targets` are dropped, and missing ones are
     /// built in the background, a vector index as soon as the codebook store has its codebook.
     /// Until the first call, the replica keeps the indexes of its checkpoint.

@@ -14,6 +14,7 @@ use tokio_util::codec::{Decoder, FramedRead};
 use crate::{
     MAX_FRAME_BYTES, Message, RpcError, TrafficClass,
     protocol::compute_method_id,
+    request_memory::RequestMemory,
     streams::{IncompleteFrames, StreamId},
 };
 
@@ -141,14 +142,23 @@ impl Decoder for FrameDecoder {
     }
 }
 
-pub(crate) struct FrameReader(FramedRead<ReadHalf, FrameDecoder>, IncompleteFrames);
+pub(crate) struct FrameReader(
+    FramedRead<ReadHalf, FrameDecoder>,
+    IncompleteFrames,
+    Option<RequestMemory>,
+);
 
 impl FrameReader {
     pub(crate) fn new(read_half: ReadHalf, class: TrafficClass) -> Self {
         Self(
             FramedRead::with_capacity(read_half, FrameDecoder, class.get_buffer_bytes()),
             IncompleteFrames::default(),
+            None,
         )
+    }
+
+    pub(crate) fn with_request_memory(self, memory: RequestMemory) -> Self {
+        Self(self.0, self.1, Some(memory))
     }
 
     pub(crate) async fn read_frame(&mut self) -> io::Result<(Header, Bytes)> {
@@ -166,9 +176,13 @@ impl FrameReader {
     fn assemble_frame(&mut self, content: Bytes) -> Result<Option<(Header, Bytes)>, RpcError> {
         match split_frame(&content)? {
             (Header::Fragment { stream_id, is_last }, body) => {
-                let content =
-                    self.1
-                        .add_fragment(stream_id, postcard::from_bytes(&body)?, is_last)?;
+                let fragment = postcard::from_bytes(&body)?;
+                if let Some(memory) = &mut self.2
+                    && !memory.admit_fragment(stream_id, fragment, is_last)?
+                {
+                    return Ok(None);
+                }
+                let content = self.1.add_fragment(stream_id, fragment, is_last)?;
                 content.as_ref().map(split_frame).transpose()
             }
             frame => Ok(Some(frame)),

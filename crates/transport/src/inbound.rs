@@ -20,6 +20,7 @@ use crate::{
     process_token::{ProcessToken, admit_process},
     relay::start_forwarding,
     removed_peers::accept_outdated_hello,
+    request_memory::RequestMemory,
     running_calls::RunningCalls,
     send_queue::{FrameSender, create_send_queue},
     transport::Shared,
@@ -216,12 +217,14 @@ async fn serve_member(
 
 async fn dispatch_frames(
     shared: &Shared,
-    mut reader: FrameReader,
+    reader: FrameReader,
     sender: FrameSender,
     from: NodeId,
     class: TrafficClass,
 ) -> io::Result<()> {
     let calls = RunningCalls::new(shared, sender.clone(), from);
+    let account = shared.runtime.get_memory_account().clone();
+    let mut reader = reader.with_request_memory(RequestMemory::new(account, sender.clone()));
     loop {
         let (header, body) = reader.read_frame().await?;
         match header {

@@ -22,6 +22,7 @@ mod reconnection;
 mod relay;
 mod removed_peers;
 mod replica_lags;
+mod request_memory;
 mod resolver;
 mod route;
 mod running_calls;

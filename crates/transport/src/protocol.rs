@@ -75,7 +75,7 @@ pub enum RpcError {
     #[error("the connection closed before the response arrived")]
     Disconnected,
     /// The handler did not run.
-    #[error("the peer's request queue is full")]
+    #[error("the peer has reached the limit of its request queue")]
     Overloaded,
     /// The peer is starting and has not registered the handler yet.
     #[error("the peer has no handler for the request")]

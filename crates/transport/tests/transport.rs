@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use liveshard_model::{ClusterId, ClusterVersion, NodeId};
+use liveshard_runtime::MemoryConsumer;
 use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
 use liveshard_transport::{
     FrameBudget, Message, Rpc, RpcError, TrafficClass, Transport, parse_traffic_class,
@@ -160,6 +161,39 @@ fn replies_to_messages_of_all_sizes_arrive_in_order() {
                 assert_eq!(timeout(ONE_SECOND, replies.recv()).await, Ok(Some(number)));
             }
         }
+    });
+}
+
+/// The handler returns the length.
+#[derive(Serialize, Deserialize)]
+struct Upload(Vec<u8>);
+
+impl Rpc for Upload {
+    const NAME: &'static str = "test.upload";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = usize;
+}
+
+#[test]
+fn large_request_is_refused_while_incomplete_ones_fill_their_memory() {
+    const BYTE_COUNT: usize = 200_000;
+    run_with_endpoints(async |_, caller, callee| {
+        (callee.transport).register_handler(async |_, Upload(bytes)| bytes.len());
+        let upload = async |byte_count| {
+            caller
+                .transport
+                .call(CALLEE_ID, &Upload(vec![0; byte_count]))
+                .await
+        };
+        let account = callee.node.get_runtime().get_memory_account().clone();
+        let consumer = MemoryConsumer::IncompleteRequests;
+        let other_requests =
+            account.charge_consumer(consumer, account.get_consumer_limit_bytes(consumer) + 1);
+        assert_eq!(upload(BYTE_COUNT).await, Err(RpcError::Overloaded));
+        assert_eq!(upload(100).await, Ok(100));
+        drop(other_requests);
+        assert_eq!(upload(BYTE_COUNT).await, Ok(BYTE_COUNT));
+        assert_eq!(account.get_consumer_bytes(consumer), 0);
     });
 }
 

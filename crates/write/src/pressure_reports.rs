@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use liveshard_cluster::Cluster;
 use liveshard_model::{ClusterVersion, GlobalShardId, NodeId};
 use liveshard_runtime::{Runtime, SpacePurpose};
 use liveshard_storage::StorageContext;
@@ -17,9 +16,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::ProposalServer;
+
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// A report outlasts no failed follower by more than this.
+/// A report outlasts no failed follower by more than this, except for `is_memory_full`.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A peer with full memory counts as full while it is unreachable, and for this time after its last
+/// report or its return, unless it reports otherwise.
+const FULL_MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node with more space for writes does not report it.
 const MAX_REPORTED_SPACE_BYTES: u64 = 4 << 30;
 
@@ -30,7 +34,7 @@ pub(crate) struct PressureReport {
     flush_backlogs: BTreeSet<GlobalShardId>,
     /// The result of `MemoryAccount::is_full`.
     is_memory_full: bool,
-    /// The result of `MemoryAccount::has_shortage`.
+    /// Whether `MemoryAccount::has_shortage` or `MemoryAccount::is_exhausted` holds.
     has_memory_shortage: bool,
     /// The disk space for writes, if it is at most `MAX_REPORTED_SPACE_BYTES`.
     available_space_bytes: Option<u64>,
@@ -41,13 +45,33 @@ impl Message for PressureReport {
     const CLASS: TrafficClass = TrafficClass::Control;
 }
 
-/// The latest report of each peer, and the time of its arrival.
 #[derive(Default)]
-pub(crate) struct PeerPressures(Mutex<BTreeMap<NodeId, (PressureReport, Instant)>>);
+pub(crate) struct PeerPressures {
+    /// The latest report of each peer, and the time of its arrival.
+    reports: Mutex<BTreeMap<NodeId, (PressureReport, Instant)>>,
+    /// The peers whose latest report has `is_memory_full`, and when each last sent one or was unreachable.
+    full_times: Mutex<BTreeMap<NodeId, Instant>>,
+}
 
 impl PeerPressures {
     pub fn record_report(&self, node_id: NodeId, report: PressureReport) {
-        self.0.lock().insert(node_id, (report, Instant::now()));
+        match report.is_memory_full {
+            true => self.full_times.lock().insert(node_id, Instant::now()),
+            false => self.full_times.lock().remove(&node_id),
+        };
+        self.reports
+            .lock()
+            .insert(node_id, (report, Instant::now()));
+    }
+
+    /// A full voter that is away must apply all points that are inserted meanwhile.
+    fn renew_full_peers(&self, transport: &Transport) {
+        self.full_times.lock().retain(|&node_id, time| {
+            if !transport.get_peer_status(node_id).is_reachable {
+                *time = Instant::now();
+            }
+            time.elapsed() < FULL_MEMORY_TIMEOUT
+        });
     }
 
     pub fn has_flush_backlog(&self, node_id: NodeId, global_shard_id: GlobalShardId) -> bool {
@@ -57,7 +81,7 @@ impl PeerPressures {
     }
 
     pub fn is_memory_full(&self, node_id: NodeId) -> bool {
-        self.matches_report(node_id, |report| report.is_memory_full)
+        self.full_times.lock().contains_key(&node_id)
     }
 
     pub fn has_memory_shortage(&self, node_id: NodeId) -> bool {
@@ -72,23 +96,26 @@ impl PeerPressures {
     }
 
     fn matches_report(&self, node_id: NodeId, predicate: impl Fn(&PressureReport) -> bool) -> bool {
-        (self.0.lock().get(&node_id))
+        (self.reports.lock().get(&node_id))
             .is_some_and(|(report, time)| time.elapsed() < REPORT_TIMEOUT && predicate(report))
     }
 }
 
 /// Sends nothing while this node has no pressure.
-pub(crate) async fn send_pressure_reports(
-    runtime: Runtime,
-    transport: Transport,
-    cluster: Cluster,
-    storage: Arc<StorageContext>,
-    reconciler: Reconciler,
-) {
+pub(crate) async fn send_pressure_reports(server: Arc<ProposalServer>) {
+    let ProposalServer {
+        runtime,
+        transport,
+        cluster,
+        storage,
+        reconciler,
+        ..
+    } = &*server;
     let mut recipient_ids = Vec::new();
     loop {
         sleep(REPORT_INTERVAL).await;
-        let mut reports = create_reports(&runtime, cluster.get_node_id(), &storage, &reconciler);
+        server.peer_pressures.renew_full_peers(transport);
+        let mut reports = create_reports(runtime, cluster.get_node_id(), storage, reconciler);
         let previous_ids = std::mem::replace(&mut recipient_ids, reports.keys().copied().collect());
         for node_id in previous_ids {
             reports.entry(node_id).or_default();
@@ -107,8 +134,9 @@ fn create_reports(
     reconciler: &Reconciler,
 ) -> BTreeMap<NodeId, PressureReport> {
     let mut reports = BTreeMap::<_, PressureReport>::new();
-    let is_memory_full = runtime.get_memory_account().is_full();
-    let has_memory_shortage = runtime.get_memory_account().has_shortage();
+    let account = runtime.get_memory_account();
+    let is_memory_full = account.is_full();
+    let has_memory_shortage = account.has_shortage() || account.is_exhausted();
     let space_bytes = (runtime.get_space_budget()).get_available_bytes(SpacePurpose::Write);
     let available_space_bytes = (space_bytes <= MAX_REPORTED_SPACE_BYTES).then_some(space_bytes);
     let affects_all_shards =

@@ -199,7 +199,7 @@ async fn send_proposal(
 ) -> ProposalResult {
     let attempt = async {
         if node_id == proposer.cluster.get_node_id() {
-            propose_locally(&proposer.server, node_id, proposal).await
+            propose_locally(&proposer.server, node_id, proposal, None).await
         } else {
             proposer.transport.call(node_id, proposal).await?
         }

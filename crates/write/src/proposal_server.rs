@@ -53,13 +53,20 @@ pub(crate) enum ProposalFailure {
     #[error("the points on peer {0} have reached their limit of its memory")]
     MemoryFull(NodeId),
     /// Needs cluster version 4.
-    #[error("peer {0} has too little available memory for new points")]
+    #[error(
+        "peer {0} is near the limit of its memory, and has too little available memory for the write"
+    )]
     MemoryShortage(NodeId),
     /// Needs cluster version 4.
     #[error(
         "its writes outpace the rebuild of a replica. Retry later, or raise the transfer throttle"
     )]
     CopyOutpaced,
+    /// Needs cluster version 5.
+    #[error(
+        "the writes that wait on its leader exceed their limit of {limit_bytes} bytes of memory"
+    )]
+    QueueMemory { limit_bytes: u64 },
 }
 
 impl ProposalFailure {
@@ -90,6 +97,7 @@ impl ProposalFailure {
                 | Self::Rpc(RpcError::Overloaded)
                 | Self::MemoryShortage(_)
                 | Self::CopyOutpaced
+                | Self::QueueMemory { .. }
         )
     }
 }

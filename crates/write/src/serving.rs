@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use liveshard_cluster::Cluster;
 use liveshard_model::{GlobalShardId, NodeId};
-use liveshard_replica::{ShardCommand, ShardReplica, is_schema_outdated};
+use liveshard_replica::{ShardCommand, ShardReplica, WriteCost, is_schema_outdated};
+use liveshard_replication::{OverloadCause, ProposeError};
 use liveshard_routing::{get_local_replica, may_be_replaced};
-use liveshard_runtime::{Runtime, Stage};
+use liveshard_runtime::{MemoryCharge, RequestScope, Runtime, Stage};
 use liveshard_storage::StorageContext;
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
@@ -14,13 +16,16 @@ use parking_lot::Mutex;
 
 use crate::{
     leader_admission::{wait_for_admission, wait_for_write_limit},
-    memory_admission::check_point_memory,
+    memory_admission::{charge_proposal, check_point_memory},
     overload_notices::OverloadedShards,
     pressure_reports::{PeerPressures, send_pressure_reports},
     proposal_server::{Proposal, ProposalFailure, ProposalResult, ProposalServer},
     shard_queue::ShardQueue,
     space_admission::reserve_write_space,
 };
+
+/// A proposal, its log entry, and the frames for the followers or the decoded command.
+const COPIES_PER_LOGGED_COMMAND: u64 = 4;
 
 impl ProposalServer {
     /// Registers the peer handlers.
@@ -44,7 +49,13 @@ impl ProposalServer {
         let receiver = server.clone();
         transport.register_handler(move |coordinator_id, proposal: Proposal| {
             let server = receiver.clone();
-            async move { propose_locally(&server, coordinator_id, &proposal).await }
+            // A refused proposal is dropped before its task is scheduled.
+            let admission =
+                charge_proposal(&server.runtime, &proposal).map(|memory| (proposal, memory));
+            async move {
+                let (proposal, mut memory) = admission?;
+                propose_locally(&server, coordinator_id, &proposal, Some(&mut memory)).await
+            }
         });
         let receiver = server.clone();
         transport.register_message_handler(move |node_id, report| {
@@ -54,13 +65,7 @@ impl ProposalServer {
         transport.register_message_handler(move |_, notice| {
             receiver.overloaded_shards.record_notice(notice);
         });
-        let reports = send_pressure_reports(
-            server.runtime.clone(),
-            server.transport.clone(),
-            server.cluster.clone(),
-            server.storage.clone(),
-            server.reconciler.clone(),
-        );
+        let reports = send_pressure_reports(server.clone());
         runtime.spawn_task(reports).detach();
         server
     }
@@ -75,21 +80,24 @@ impl ProposalServer {
     }
 }
 
+/// `memory` is the charge of a peer's proposal. A local one is in the `RequestScope` of its request.
 pub(crate) async fn propose_locally(
     server: &ProposalServer,
     coordinator_id: NodeId,
     proposal: &Proposal,
+    memory: Option<&mut MemoryCharge>,
 ) -> ProposalResult {
     let replica = get_local_replica(&server.reconciler, proposal.global_shard_id)
         .ok_or(ProposalFailure::NotOpen)?;
     let _timer = server.runtime.start_stage(Stage::WriteCommit);
+    let cost = compute_write_cost(&server.runtime, &replica, &proposal.command).await?;
+    let byte_count = cost.get_stored_bytes() as usize;
     if proposal.is_growth {
-        wait_for_write_limit(server, &replica, proposal.command.len()).await?;
+        wait_for_write_limit(server, &replica, byte_count).await?;
     }
     let queue = server.get_queue(proposal.global_shard_id);
     let admission = match proposal.is_growth {
         true => {
-            let byte_count = proposal.command.len();
             Some(wait_for_admission(server, &replica, &queue, coordinator_id, byte_count).await?)
         }
         false => None,
@@ -102,7 +110,7 @@ pub(crate) async fn propose_locally(
         return Err(ProposalFailure::NoNodeMajority);
     }
     let _reservation = match proposal.is_growth {
-        true => reserve_write_space(server, &replica, &proposal.command).await?,
+        true => reserve_write_space(server, &replica, cost)?,
         false => None,
     };
     // A recovered shard must not store the write in a column that it is about to remove.
@@ -110,6 +118,9 @@ pub(crate) async fn propose_locally(
         let id = replica.get_key().collection_id;
         let command = command.to_stamped_bytes(&server.runtime, &server.cluster.load_map(), id);
         replica.get_group().propose_command(None, command).await?;
+    }
+    if let Some(memory) = memory {
+        memory.set_byte_count(COPIES_PER_LOGGED_COMMAND * cost.command_bytes);
     }
     let output = replica
         .propose_command(
@@ -125,6 +136,28 @@ pub(crate) async fn propose_locally(
         return Err(ProposalFailure::NotOpen);
     }
     Ok(output)
+}
+
+/// A replica that is not the leader will redirect the command, so it decodes nothing.
+async fn compute_write_cost(
+    runtime: &Runtime,
+    replica: &ShardReplica,
+    command: &Bytes,
+) -> Result<WriteCost, ProposeError> {
+    if !replica.get_group().get_status().is_leader {
+        return Ok(WriteCost {
+            command_bytes: command.len() as u64,
+            ..WriteCost::default()
+        });
+    }
+    let view = replica.get_store().load_view();
+    let cost = WriteCost::from_command(runtime, &view, command);
+    // A peer's proposal has no scope.
+    let cost = match RequestScope::find_current() {
+        Some(_) => cost.await,
+        None => RequestScope::new(runtime).run_inline(cost).await,
+    };
+    cost.map_err(|_| ProposeError::Overloaded(OverloadCause::Unspecified))
 }
 
 fn find_missed_schema(cluster: &Cluster, replica: &ShardReplica) -> Option<ShardCommand> {

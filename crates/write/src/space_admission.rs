@@ -1,21 +1,20 @@
 //! Admits writes by their size. See `journal/decisions/disk-space-admission.md`.
 
-use bytes::Bytes;
 use liveshard_model::{Result, SpaceLevel};
-use liveshard_replica::{ShardReplica, estimate_rewritten_bytes};
+use liveshard_replica::{ShardReplica, WriteCost};
 use liveshard_replication::{OverloadCause, ProposeError};
-use liveshard_runtime::{SpacePurpose, SpaceReservation, request_scope::RequestScope};
+use liveshard_runtime::{SpacePurpose, SpaceReservation};
 
 use crate::ProposalServer;
 
 /// A write that rewrites more must fit on the leader and on a quorum, whatever the levels of its voters.
 const MAX_UNRESERVED_REWRITE_BYTES: u64 = 1 << 20;
 
-/// On the leader of `replica`, reserves the space of the log entry and the records of `command`.
-pub(crate) async fn reserve_write_space(
+/// On the leader of `replica`, reserves the space of the log entry and the records of a write.
+pub(crate) fn reserve_write_space(
     server: &ProposalServer,
     replica: &ShardReplica,
-    command: &Bytes,
+    cost: WriteCost,
 ) -> Result<Option<SpaceReservation>, ProposeError> {
     let (runtime, storage) = (&server.runtime, &server.storage);
     let status = replica.get_group().get_status();
@@ -24,16 +23,8 @@ pub(crate) async fn reserve_write_space(
     }
     // The node also stores the parts of the same request that the leaders on other nodes admit.
     let voter_count = status.effective_configuration.list_voters().count() as u64;
-    let view = replica.get_store().load_view();
-    let estimate = estimate_rewritten_bytes(runtime, &view, command);
-    // A peer's proposal has no scope.
-    let rewritten_bytes = match RequestScope::find_current() {
-        Some(_) => estimate.await,
-        None => RequestScope::new(runtime).run_inline(estimate).await,
-    };
-    let rewritten_bytes =
-        rewritten_bytes.map_err(|_| ProposeError::Overloaded(OverloadCause::Unspecified))?;
-    let byte_count = 2 * command.len() as u64 + voter_count * rewritten_bytes;
+    let rewritten_bytes = cost.rewritten_bytes;
+    let byte_count = 2 * cost.command_bytes + voter_count * rewritten_bytes;
     if rewritten_bytes > MAX_UNRESERVED_REWRITE_BYTES
         && !(status.effective_configuration)
             .is_quorum(|voter| !server.peer_pressures.lacks_space(voter.node_id, byte_count))

@@ -326,7 +326,6 @@ fn training_with_little_memory_uses_a_smaller_sample_and_keeps_the_recall() {
             });
             let cluster = create_collection(cluster.await, Distance::Cosine).await;
             let machine = cluster.get_host(0).machine;
-            machine.set_available_memory_bytes(available_bytes);
             // A codebook of most of the vectors would not be outgrown by the rest.
             let checks = machine
                 .get_failpoints()
@@ -335,6 +334,8 @@ fn training_with_little_memory_uses_a_smaller_sample_and_keeps_the_recall() {
                 let create_vector = |id| generate_clustered_vector(id, 1.0);
                 upsert_vectors(&cluster, start..start + 500, create_vector).await;
             }
+            // A node with so little available memory would refuse the upserts.
+            machine.set_available_memory_bytes(available_bytes);
             drop(checks);
             wait_until(Duration::from_secs(60), || {
                 let collection = cluster.get_collection(COLLECTION);

@@ -31,6 +31,8 @@ pub struct SimulatedNode {
     runtime: Arc<Mutex<Runtime>>,
 }
 
+type Job = Box<dyn FnOnce() + Send>;
+
 struct Machine {
     name: String,
     host_index: HostIndex,
@@ -43,6 +45,8 @@ struct Machine {
     clock_offset_ms: Mutex<i64>,
     available_memory_bytes: Mutex<u64>,
     memory_limit_bytes: Mutex<u64>,
+    /// The pool whose jobs never start, and those jobs.
+    blocked_pool: Mutex<Option<(Pool, Vec<Job>)>>,
     volatile_files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
 }
 
@@ -64,6 +68,7 @@ impl SimulatedNode {
             clock_offset_ms: Mutex::default(),
             available_memory_bytes: Mutex::new(DEFAULT_MEMORY_BYTES),
             memory_limit_bytes: Mutex::new(u64::MAX),
+            blocked_pool: Mutex::default(),
             volatile_files: Mutex::default(),
         });
         Self {
@@ -186,6 +191,11 @@ impl SimulatedNode {
         self.get_runtime().get_available_memory_bytes();
     }
 
+    /// Lets no further job of `pool` start, as if endless jobs occupied its threads.
+    pub fn block_pool(&self, pool: Pool) {
+        *self.machine.blocked_pool.lock() = Some((pool, Vec::new()));
+    }
+
     /// Skews [`Runtime::get_unix_time`] on this machine.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         *self.machine.clock_offset_ms.lock() = offset_ms;
@@ -227,7 +237,12 @@ impl Platform for SimulatedPlatform {
         TaskHandle::Tokio(self.process.spawn_future(future))
     }
 
-    fn submit_job(&self, _pool: Pool, job: Box<dyn FnOnce() + Send>) {
+    fn submit_job(&self, pool: Pool, job: Job) {
+        if let Some((blocked_pool, jobs)) = &mut *self.machine.blocked_pool.lock()
+            && *blocked_pool == pool
+        {
+            return jobs.push(job);
+        }
         job();
     }
 

@@ -25,6 +25,7 @@ pub struct NodeMetrics {
     pub(crate) connection_count: IntGauge,
     pub(crate) inflight_body_bytes: IntGauge,
     pub(crate) reserved_memory_bytes: IntGauge,
+    pub(crate) borrowed_memory_bytes: IntGauge,
     pub(crate) point_memory_bytes: IntGauge,
     pub(crate) point_memory_limit_bytes: IntGauge,
     map_version: IntGauge,
@@ -65,6 +66,10 @@ impl NodeMetrics {
             reserved_memory_bytes: register_gauge(
                 "liveshard_reserved_memory_bytes",
                 "Memory that requests and unsent responses hold in the memory budget",
+            ),
+            borrowed_memory_bytes: register_gauge(
+                "liveshard_borrowed_memory_bytes",
+                "Memory that connections, peers' writes and background work take from the share of requests",
             ),
             point_memory_bytes: register_gauge(
                 "liveshard_point_memory_bytes",

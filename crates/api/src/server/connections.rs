@@ -27,6 +27,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use liveshard_runtime::Runtime;
+use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -45,6 +46,8 @@ const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Limits the request line and the headers.
 const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
+/// A client that stops reading could otherwise keep 4 MiB in its socket, which cgroup v2 charges to the node.
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 
 /// The calls that may be opened and cancelled before the server polls any. More close the
@@ -167,6 +170,8 @@ async fn serve_connection(connection: Connection, router: Router) {
         close,
     } = connection;
     let header_timeout = server.options.header_timeout;
+    let memory = server.connection_table.register_connection(close.clone());
+    memory.record_read(0, client.is_anonymous());
     if client.is_anonymous() {
         let first_data = timeout(header_timeout, async { socket.peek(&mut [0]).await });
         let Some(Ok(Ok(_))) = close.run_until_cancelled(first_data).await else {
@@ -176,6 +181,7 @@ async fn serve_connection(connection: Connection, router: Router) {
     }
     // This fails only for a connection that is already closed, which its first read reports.
     let _ = socket.set_nodelay(true);
+    let _ = SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     // Frees the buffered responses of a client that has stopped reading.
     let write_timeout_ms = server
         .options
@@ -219,6 +225,7 @@ async fn serve_connection(connection: Connection, router: Router) {
         let mut anonymous_request = None;
         if server.options.api_keys.is_authenticated(request.headers()) {
             client.set_authenticated();
+            memory.record_read(0, false);
         } else {
             anonymous_request = client.begin_anonymous_request();
             if anonymous_request.is_none() {
@@ -231,7 +238,9 @@ async fn serve_connection(connection: Connection, router: Router) {
         let response = router.call(request).map_ok(move |mut response| {
             if !is_http1 {
                 response = unsent_responses.track_response(response);
-            } else if !server.is_keep_alive_enabled.load(Relaxed) {
+            } else if !server.is_keep_alive_enabled.load(Relaxed)
+                || !server.connection_table.allows_keep_alive()
+            {
                 (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
             }
             match anonymous_request {
@@ -242,7 +251,7 @@ async fn serve_connection(connection: Connection, router: Router) {
         response.right_future()
     });
     let stream = CorkedStream::new(stream);
-    let reader = MeteredReader::new(stream.clone(), client.clone());
+    let reader = MeteredReader::new(stream.clone(), client.clone(), memory.clone());
     let io = TokioIo::new(tokio::io::join(reader, stream.clone()));
     let mut connection = pin!(builder.serve_connection(io, service));
     // hyper's own timeouts start only when the first bytes have identified the HTTP version.

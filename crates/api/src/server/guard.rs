@@ -31,6 +31,7 @@ use super::{
     browser::check_origin,
     deadline::Deadline,
     grant::{Access, Credential, Grant},
+    memory_backstop::admit_by_memory,
     response_body::attach_scope,
 };
 use crate::{
@@ -70,6 +71,14 @@ pub(super) enum Refusal {
         "the number of client connections is at its limit of {0} (--max-connections, or 3/8 of the limit on open files)"
     )]
     Connections(usize),
+    #[error(
+        "the buffers of active client connections exceed their limit of {0} bytes of the peer's memory"
+    )]
+    ConnectionMemory(u64),
+    #[error(
+        "the peer has almost reached its memory limit of {0} bytes; retry later or on another peer"
+    )]
+    ExhaustedMemory(u64),
     #[error(
         "the number of unfinished requests without an API key is at its limit of {MAX_ANONYMOUS_REQUEST_COUNT}"
     )]
@@ -139,9 +148,13 @@ impl Protocol {
             admission => admission
                 .map(|(access, body_kind, credential)| (access, body_kind, credential.grant)),
         };
+        let admission = admission.and_then(|(access, body_kind, grant)| {
+            let permit = admit_by_memory(&server, access, body_kind, &request)?;
+            Ok((access, body_kind, grant, permit))
+        });
         let (refusal, body) = match admission {
             Err(refusal) => (refusal, request.into_body()),
-            Ok((access, body_kind, grant)) => {
+            Ok((access, body_kind, grant, _permit)) => {
                 let meter = BodyMeter::attach_meter(server.clone(), body_kind, &mut request);
                 let result = match body_kind {
                     BodyKind::Buffered => {
@@ -265,6 +278,8 @@ impl Protocol {
                 (StatusCode::FORBIDDEN, Code::PermissionDenied)
             }
             Refusal::Connections(_)
+            | Refusal::ConnectionMemory(_)
+            | Refusal::ExhaustedMemory(_)
             | Refusal::AnonymousRequests
             | Refusal::InflightBytes(_)
             | Refusal::MemoryBudget(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),

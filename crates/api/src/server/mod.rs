@@ -5,11 +5,13 @@ mod anonymous;
 mod api_keys;
 mod body;
 mod browser;
+mod connection_memory;
 mod connections;
 mod corking;
 mod deadline;
 mod grant;
 mod guard;
+mod memory_backstop;
 mod metered_reader;
 mod raw_body;
 mod response_body;
@@ -25,10 +27,10 @@ use std::{
     time::Duration,
 };
 
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, Task};
 use tokio::sync::{Semaphore, watch};
 
-use self::anonymous::AnonymousClients;
+use self::{anonymous::AnonymousClients, connection_memory::ConnectionTable};
 pub use self::{
     api_keys::ApiKeys,
     tls::{TlsIdentity, read_pem_file},
@@ -105,13 +107,22 @@ pub struct Server {
     connection_permits: Arc<Semaphore>,
     body_byte_permits: Semaphore,
     anonymous_clients: Arc<AnonymousClients>,
+    connection_table: Arc<ConnectionTable>,
+    _connection_eviction: Task<()>,
+    /// While the memory is exhausted, one read runs at a time.
+    exhausted_read_permit: Semaphore,
     usage: Arc<UsageTable>,
 }
 
 impl Server {
     pub fn new(runtime: Runtime, mut options: ServerOptions) -> Arc<Self> {
         let create_semaphore = |limit| Semaphore::new(compute_permit_count(limit));
+        let connection_table = ConnectionTable::new(runtime.get_memory_account().clone());
         Arc::new(Self {
+            _connection_eviction: runtime
+                .spawn_task(connection_table.clone().evict_idle_connections()),
+            connection_table,
+            exhausted_read_permit: Semaphore::new(1),
             connection_permits: Arc::new(create_semaphore(options.max_connections)),
             body_byte_permits: create_semaphore(options.max_inflight_body_bytes),
             anonymous_clients: AnonymousClients::new(&runtime),
@@ -175,6 +186,7 @@ impl Server {
         metrics.inflight_body_bytes.set(body_bytes);
         (metrics.reserved_memory_bytes).set(self.runtime.get_reserved_memory_bytes() as i64);
         let account = self.runtime.get_memory_account();
+        (metrics.borrowed_memory_bytes).set(account.get_borrowed_bytes() as i64);
         (metrics.point_memory_bytes).set(account.get_point_bytes() as i64);
         (metrics.point_memory_limit_bytes).set(account.get_point_limit_bytes() as i64);
         metrics.encode_text()

@@ -33,7 +33,10 @@ impl Harness {
 
     pub async fn from_options(options: ServerOptions) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let runtime = Runtime::from_host(directory.path()).unwrap();
+        Self::from_runtime(Runtime::from_host(directory.path()).unwrap(), options).await
+    }
+
+    pub async fn from_runtime(runtime: Runtime, options: ServerOptions) -> Self {
         let server = Server::new(runtime.clone(), options);
         let rest_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let grpc_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

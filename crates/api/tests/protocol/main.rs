@@ -9,6 +9,7 @@ mod harness;
 mod introspection;
 mod limits;
 mod lookups;
+mod memory;
 mod monitoring;
 mod points;
 mod recording_service;

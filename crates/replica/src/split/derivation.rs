@@ -33,9 +33,9 @@ pub struct ParentFork {
 }
 
 impl ParentFork {
-    /// The derivation fails once it is `max_backlog_bytes` behind `parent`.
-    pub async fn new(parent: Arc<ShardReplica>, max_backlog_bytes: u64) -> Result<Self> {
-        let (last_index, feed) = parent.state.feeds.subscribe_feed(max_backlog_bytes);
+    /// The derivation fails once the commands that it has not applied do not fit in the node's memory.
+    pub async fn new(parent: Arc<ShardReplica>) -> Result<Self> {
+        let (last_index, feed) = parent.state.feeds.subscribe_feed();
         // A command counts as applied only at the end of its batch.
         while (parent.get_group().create_checkpoint().await).ok_or_else(create_stop_error)?
             < last_index

@@ -1,9 +1,9 @@
 //! The memory that the process can still allocate.
 
 use std::{
-    fs, io,
+    fs,
     path::Path,
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -12,8 +12,7 @@ use procfs::{
     process::{MountInfo, Process},
 };
 
-use super::thread_pool::{ThreadPriority, spawn_thread};
-use crate::{MemoryAccount, MemorySample};
+use crate::MemorySample;
 
 static INITIAL_ANONYMOUS_BYTES: OnceLock<u64> = OnceLock::new();
 
@@ -25,6 +24,14 @@ static CGROUP_MOUNTS: LazyLock<Vec<MountInfo>> = LazyLock::new(|| {
         .collect()
 });
 
+/// What counts toward a limit of version 2, and is no cache. Version 1 counts socket buffers apart.
+const UNRECLAIMABLE_STATISTICS: [&str; 5] = [
+    "anon",
+    "sock",
+    "kernel_stack",
+    "pagetables",
+    "slab_unreclaimable",
+];
 /// Version 1 shows the absence of a limit as a number above this.
 const MIN_UNLIMITED_BYTES: u64 = 1 << 62;
 /// A shorter job cannot have filled much memory.
@@ -32,7 +39,7 @@ const MIN_PURGED_JOB_DURATION: Duration = Duration::from_millis(50);
 /// More than all arenas keep of the largest parsed payloads.
 const PURGE_THRESHOLD_BYTES: u64 = 4 << 30;
 
-static ALLOCATOR_PURGE: OnceLock<fn()> = OnceLock::new();
+pub(super) static ALLOCATOR_PURGE: OnceLock<fn()> = OnceLock::new();
 
 /// Registers the function that returns the allocator's freed memory to the kernel.
 pub fn set_allocator_purge(purge: fn()) {
@@ -50,17 +57,6 @@ pub(super) fn run_and_release_memory(job: impl FnOnce()) {
     {
         purge();
     }
-}
-
-/// Measures the memory until `account` is dropped, so that its shares follow a changed limit.
-pub(super) fn start_memory_monitor(account: &Arc<MemoryAccount>) -> io::Result<()> {
-    let account = Arc::downgrade(account);
-    spawn_thread("memory-monitor", move || {
-        ThreadPriority::Responsive.apply_to_current_thread();
-        while let Some(delay) = account.upgrade().map(|account| account.sample_when_due()) {
-            std::thread::sleep(delay);
-        }
-    })
 }
 
 /// No memory is available if `/proc` cannot be read.
@@ -108,13 +104,15 @@ fn compute_evictable_arc_bytes(statistics: &str) -> u64 {
 /// Lowers `sample` to the limit and the headroom of `cgroup` and its ancestors in `mount`. A container
 /// may have mounted only a subtree of the hierarchy.
 fn apply_cgroup_limits(mount: &MountInfo, cgroup: &ProcessCGroup, sample: &mut MemorySample) {
-    let (limit_file_names, statistic): (&[_], _) = match mount.fs_type.as_str() {
-        "cgroup2" if cgroup.hierarchy == 0 => (&["memory.max", "memory.high"], "anon "),
+    let (limit_file_names, statistics): (&[_], &[_]) = match mount.fs_type.as_str() {
+        "cgroup2" if cgroup.hierarchy == 0 => {
+            (&["memory.max", "memory.high"], &UNRECLAIMABLE_STATISTICS)
+        }
         "cgroup"
             if cgroup.controllers.iter().any(|name| name == "memory")
                 && mount.super_options.contains_key("memory") =>
         {
-            (&["memory.limit_in_bytes"], "total_rss ")
+            (&["memory.limit_in_bytes"], &["total_rss"])
         }
         _ => return,
     };
@@ -127,9 +125,14 @@ fn apply_cgroup_limits(mount: &MountInfo, cgroup: &ProcessCGroup, sample: &mut M
         let Some(limit_bytes) = limits.min().filter(|&bytes| bytes < MIN_UNLIMITED_BYTES) else {
             continue;
         };
-        let anonymous_bytes = (read_file("memory.stat").lines())
-            .find_map(|line| line.strip_prefix(statistic)?.parse().ok());
-        let headroom_bytes = u64::saturating_sub(limit_bytes, anonymous_bytes.unwrap_or(0));
+        let used_bytes = (read_file("memory.stat").lines())
+            .filter_map(|line| {
+                line.split_once(' ')
+                    .filter(|(name, _)| statistics.contains(name))
+            })
+            .filter_map(|(_, value)| value.parse::<u64>().ok())
+            .sum();
+        let headroom_bytes = u64::saturating_sub(limit_bytes, used_bytes);
         sample.limit_bytes = sample.limit_bytes.min(limit_bytes);
         sample.available_bytes = sample.available_bytes.min(headroom_bytes);
     }
@@ -192,6 +195,14 @@ mod tests {
             let actual_bytes = compute_headroom("/", "cgroup2 none rw", membership, &files);
             assert_eq!(actual_bytes, expected_bytes, "{membership}");
         }
+    }
+
+    #[test]
+    fn socket_buffers_and_kernel_memory_count_in_version_2() {
+        let statistics = "anon 100\nfile 500\nsock 200\nsock_throttled 9\npagetables 10\n";
+        let files = [("memory.max", "1000\n"), ("memory.stat", statistics)];
+        let actual_bytes = compute_headroom("/", "cgroup2 none rw", "0::/", &files);
+        assert_eq!(actual_bytes, Some(690));
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod disk;
 mod file;
 mod foreground;
 mod memory;
+mod memory_monitor;
 mod network;
 mod pacer;
 mod page_cache;
@@ -22,8 +23,8 @@ use rustix::process::{Resource, getrlimit};
 
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
 pub use self::{
-    foreground::ForegroundExecutor, memory::set_allocator_purge, network::bind_listener,
-    pacer::DiskLimits,
+    foreground::ForegroundExecutor, memory::set_allocator_purge,
+    memory_monitor::MIN_HUGE_PAGE_MEMORY_BYTES, network::bind_listener, pacer::DiskLimits,
 };
 use crate::{Failpoints, QuotaAwareDisk, Runtime};
 
@@ -52,7 +53,7 @@ impl Runtime {
             Arc::new(HostNetwork),
             Failpoints::default(),
         );
-        memory::start_memory_monitor(runtime.get_memory_account())?;
+        memory_monitor::start_memory_monitor(runtime.get_memory_account())?;
         Ok(runtime)
     }
 }

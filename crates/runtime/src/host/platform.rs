@@ -33,6 +33,7 @@ pub(super) struct HostPlatform {
     apply_pool: ThreadPool,
     slow_apply_pool: ThreadPool,
     expensive_pool: ThreadPool,
+    flush_pool: ThreadPool,
     background_pool: ThreadPool,
     core_count: usize,
 }
@@ -54,6 +55,7 @@ impl HostPlatform {
         let apply_pool = ThreadPool::new("apply", core_count, ThreadPriority::Compute)?;
         let slow_apply_pool = ThreadPool::new("slow-apply", core_count, ThreadPriority::Low)?;
         let expensive_pool = ThreadPool::new("expensive-job", core_count, ThreadPriority::Low)?;
+        let flush_pool = ThreadPool::new("flush", core_count, ThreadPriority::Low)?;
         let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
         let control = build_executor("control", 1, ThreadPriority::Responsive)?;
         let handshake = build_executor("handshake", 1, ThreadPriority::Compute)?;
@@ -72,6 +74,7 @@ impl HostPlatform {
             apply_pool,
             slow_apply_pool,
             expensive_pool,
+            flush_pool,
             background_pool,
             core_count,
         })
@@ -121,6 +124,7 @@ impl Platform for HostPlatform {
             Pool::Apply => self.apply_pool.submit_job(job),
             Pool::SlowApply => self.slow_apply_pool.submit_job(job),
             Pool::Expensive => self.expensive_pool.submit_job(job),
+            Pool::Flush => self.flush_pool.submit_job(job),
             Pool::Background => self.background_pool.submit_job(job),
         }
     }

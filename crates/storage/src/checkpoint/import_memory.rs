@@ -86,6 +86,14 @@ pub(super) async fn reserve_replica_memory(
     Ok(memory)
 }
 
+/// A high estimate of the memory of `checkpoint` once it is loaded.
+pub(super) fn estimate_loaded_bytes(checkpoint: &Checkpoint) -> u64 {
+    let manifest = &checkpoint.manifest;
+    let row_bytes = (manifest.point_count).saturating_mul(estimate_row_bytes(manifest));
+    // The sum over all replicas must not overflow.
+    (estimate_file_memory(checkpoint).saturating_add(row_bytes)).min(1 << 48)
+}
+
 fn estimate_row_bytes(manifest: &Manifest) -> u64 {
     let column_count = manifest.logs.len() + manifest.row_tables.len();
     POINT_BYTES_PER_ROW + COLUMN_BYTES_PER_ROW * column_count as u64
@@ -140,25 +148,33 @@ async fn find_last_row(checkpoint: &Checkpoint) -> Result<Row> {
 }
 
 impl Manifest {
-    /// Charges a low estimate of the memory of these points, until their replica is loaded. Indexes
-    /// of payloads and sparse vectors count with the size of their files.
+    /// Charges `estimate_point_memory`, until the replica is loaded.
     pub fn reserve_point_memory(&self, context: &StorageContext) -> Result<MemoryCharge> {
+        context.reserve_point_bytes(self.estimate_point_memory())
+    }
+
+    /// A low estimate: indexes of payloads and sparse vectors count with the size of their files.
+    pub fn estimate_point_memory(&self) -> u64 {
         let tables = (self.row_tables.iter()).filter(|(key, _)| **key != TableKey::Points);
         let files = tables.flat_map(|(_, files)| files);
         let sizes = files.filter_map(|(hash, _)| Some(self.find_file(*hash).ok()?.size_bytes));
         let row_bytes = POINT_BYTES_PER_ROW + COLUMN_BYTES_PER_ROW * self.logs.len() as u64;
-        let byte_count = sizes.fold(
+        sizes.fold(
             self.point_count.saturating_mul(row_bytes),
             u64::saturating_add,
-        );
-        let account = context.runtime.get_memory_account();
-        account
-            .reserve_replica_bytes(byte_count)
-            .map_err(|free_bytes| {
-                Error::OutOfRange(format!(
-                    "the points of the replica need about {byte_count} bytes of memory, but only \
+        )
+    }
+}
+
+impl StorageContext {
+    /// Charges the points of a replica that is yet to be loaded, if they fit.
+    pub fn reserve_point_bytes(&self, byte_count: u64) -> Result<MemoryCharge> {
+        let account = self.runtime.get_memory_account();
+        (account.reserve_replica_bytes(byte_count)).map_err(|free_bytes| {
+            Error::OutOfRange(format!(
+                "the points of the replica need about {byte_count} bytes of memory, but only \
                  {free_bytes} bytes are free for points. Delete points, or add memory or peers"
-                ))
-            })
+            ))
+        })
     }
 }

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::{
     Checkpoint, DECODED_SIZE_FACTOR, MANIFEST_FILE_NAME, Manifest,
     field_file::decode_field_file,
+    import_memory::estimate_loaded_bytes,
     obsolete_rows::{FileEntry, ObsoleteRows},
     point_lookups::{open_record_files, restore_lookups},
     row_table::{
@@ -67,6 +68,8 @@ pub(crate) async fn load_replica(
 ) -> Result<Arc<Replica>> {
     let directory = FileDirectory::new(&context.runtime, &path, &context.options);
     let checkpoint = read_checkpoint(&context, &directory).await?;
+    let account = context.runtime.get_memory_account();
+    let _memory = account.charge_loading_replica(estimate_loaded_bytes(&checkpoint));
     // After a process crash, the manifest can be visible without being durable.
     directory.sync_names().await?;
     directory.remove_orphans(Some(MANIFEST_FILE_NAME)).await?;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use liveshard_model::{ClusterVersion, Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
-use liveshard_runtime::{Backoff, SpacePurpose};
+use liveshard_runtime::{Backoff, Pool, SpacePurpose};
 
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
@@ -211,8 +211,9 @@ async fn write_row_tables(
             let byte_count = plan.key.estimate_encoding_bytes(&view, weight);
             let _reservation = replica.context.file_memory.reserve_bytes(byte_count).await;
             let (key, view) = (plan.key.clone(), view.clone());
-            let (content, valid_rows) = replica
-                .run_in_background(move || (key.encode_file(&view, &rows), rows))
+            // Flushes can wait for the reservation.
+            let (content, valid_rows) = (replica.get_runtime())
+                .run_blocking(Pool::Flush, move || (key.encode_file(&view, &rows), rows))
                 .await;
             if plan.key.is_vector_index()
                 && !fits_above_reserve(replica, content.len() as u64).await?

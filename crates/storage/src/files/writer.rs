@@ -59,6 +59,8 @@ pub(crate) struct FileWriter {
     writer: BulkWriter,
     temporary_file: TemporaryFile,
     descriptor_builder: DescriptorBuilder,
+    /// For the computations of this file.
+    pub pool: Pool,
 }
 
 impl FileWriter {
@@ -73,15 +75,17 @@ impl FileWriter {
             writer,
             temporary_file,
             descriptor_builder: DescriptorBuilder::new(directory.chunk_bytes),
+            pool: match class {
+                BulkClass::Flush => Pool::Flush,
+                _ => Pool::Background,
+            },
         })
     }
 
     pub async fn append_bytes(mut self, bytes: Bytes) -> Result<Self> {
         let (builder, hashed_bytes) = (self.descriptor_builder, bytes.clone());
         let runtime = &self.temporary_file.directory.runtime;
-        let hashing = runtime.run_blocking(Pool::Background, move || {
-            builder.append_bytes(&hashed_bytes)
-        });
+        let hashing = runtime.run_blocking(self.pool, move || builder.append_bytes(&hashed_bytes));
         let (builder, result) = futures::join!(hashing, self.writer.write_all(&bytes));
         result?;
         self.descriptor_builder = builder;

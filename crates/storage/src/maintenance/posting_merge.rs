@@ -146,8 +146,8 @@ impl StepInput {
             }
             Step::MergeLevels(_) => range_row_count,
             Step::CollectGarbage => range_row_count.max(count_rows(segments)),
-            // Columns share the codes of their postings.
-            Step::EncodeColumns => 0,
+            // Columns share the codes of their postings, and take one byte per row and field.
+            Step::EncodeColumns => return (group.rows.len() * self.field_indexes.len()) as u64,
         };
         let (sample_row_count, sample_bytes) = group.measure_merged_postings();
         row_count * sample_bytes / sample_row_count.max(1)

@@ -93,7 +93,7 @@ impl RecordWriter {
                 .map(|record| (record.len() as u64, crc32fast::hash(record)));
             (summaries.collect_vec(), Bytes::from(records.concat()))
         };
-        let (summaries, content) = self.runtime.run_blocking(Pool::Background, job).await;
+        let (summaries, content) = self.runtime.run_blocking(self.writer.pool, job).await;
         for (&sequence, (length_bytes, checksum)) in sequences.iter().zip(summaries) {
             self.footer.push(FooterEntry {
                 sequence_increment: sequence - self.previous_sequence,
@@ -108,9 +108,10 @@ impl RecordWriter {
 
     pub async fn finish_file(self) -> Result<Arc<RecordFile>> {
         let job = move || FOOTER_FORMAT.encode_value(&self.footer);
-        let footer_bytes = self.runtime.run_blocking(Pool::Background, job).await;
+        let pool = self.writer.pool;
+        let footer_bytes = self.runtime.run_blocking(pool, job).await;
         let writer = self.writer.append_bytes(footer_bytes.clone()).await?;
-        RecordFile::from_footer(writer.finish_or_repair_file().await?, footer_bytes).await
+        RecordFile::from_footer(writer.finish_or_repair_file().await?, footer_bytes, pool).await
     }
 }
 
@@ -159,10 +160,14 @@ impl RecordFile {
             .read_at(footer_offset, footer_length)
             .await
             .map_err(report_error)?;
-        Self::from_footer(stored_file, footer_bytes).await
+        Self::from_footer(stored_file, footer_bytes, Pool::Background).await
     }
 
-    async fn from_footer(stored_file: Arc<StoredFile>, footer_bytes: Bytes) -> Result<Arc<Self>> {
+    async fn from_footer(
+        stored_file: Arc<StoredFile>,
+        footer_bytes: Bytes,
+        pool: Pool,
+    ) -> Result<Arc<Self>> {
         let runtime = stored_file.get_runtime().clone();
         let handle = runtime.get_disk().open_file(&stored_file.get_path()).await;
         let handle = handle.map_err(|error| stored_file.report_error(error))?;
@@ -183,7 +188,7 @@ impl RecordFile {
                 checksums: footer.iter().map(|entry| entry.checksum).collect(),
             }))
         };
-        runtime.run_blocking(Pool::Background, job).await
+        runtime.run_blocking(pool, job).await
     }
 
     pub fn get_record_count(&self) -> u64 {

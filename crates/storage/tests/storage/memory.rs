@@ -3,12 +3,13 @@
 use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use liveshard_model::{
     Condition, Distance, FieldType, Filter, Payload, PayloadUpdate, Point, PointChange, PointId,
     Predicate, TextMode, TextParams, Tokenizer, VectorParams,
 };
 use liveshard_payload_index::CompiledFilter;
+use liveshard_runtime::Pool;
 use liveshard_simulator::{SimulatedNode, run_simulation};
 use liveshard_storage::{
     IndexTargets, ReplicaStore, ShardWrite, StorageContext, StorageOptions, WriteOutcome,
@@ -123,6 +124,76 @@ fn limit_of_the_points_follows_the_memory_limit() {
 fn concurrent_large_writes_complete() {
     run_simulation(1, async |simulation| {
         assert!(write_to_all_stores(&simulation.add_node("a")).await);
+    });
+}
+
+#[test]
+fn writes_complete_while_background_jobs_occupy_their_threads() {
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        let stores = create_stores(&node, 128, 4).await;
+        node.block_pool(Pool::Background);
+        assert!(write_to_stores(&stores).await);
+    });
+}
+
+#[test]
+fn flushed_records_stay_charged_while_the_published_view_has_them() {
+    const TEXT_BYTES: u64 = 400_000;
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        let store = create_stores(&node, 1, 200).await.remove(0);
+        let write = |point_count| {
+            create_merge(
+                point_count,
+                json!({"text": "x".repeat(TEXT_BYTES as usize)}),
+            )
+        };
+        store.apply_write(2, write(4)).await.unwrap();
+        store.publish_view();
+        node.get_disk().set_latency_ms(20..=20);
+        let account = node.get_runtime().get_memory_account().clone();
+        let measure_paused_write = async {
+            sleep(Duration::from_millis(500)).await;
+            // No flush is running at this failpoint, so none has borrowed memory.
+            let failpoint = node.get_failpoints().hold_failpoint("storage.flush");
+            sleep(Duration::from_secs(10)).await;
+            assert!(failpoint.get_hit_count() > 0);
+            account.get_borrowed_bytes()
+        };
+        let (result, borrowed_bytes) =
+            join(store.apply_write(3, write(200)), measure_paused_write).await;
+        assert_eq!(result, Ok(WriteOutcome::Applied));
+        assert!(
+            (4 * TEXT_BYTES..5 * TEXT_BYTES).contains(&borrowed_bytes),
+            "{borrowed_bytes}"
+        );
+        sleep(Duration::from_secs(10)).await;
+        store.publish_view();
+        assert_eq!(account.get_borrowed_bytes(), 0);
+    });
+}
+
+#[test]
+fn replica_counts_toward_the_points_while_it_is_loaded() {
+    run_simulation(1, async |simulation| {
+        let mut replica =
+            create_indexed_replica(simulation.add_node("a"), StorageOptions::default(), 100).await;
+        replica.node.set_memory_limit_bytes(MEMORY_BYTES);
+        let runtime = replica.node.restart_process();
+        let account = runtime.get_memory_account().clone();
+        replica.context = StorageContext::open(runtime, StorageOptions::default())
+            .await
+            .unwrap();
+        let mut other_points = account.create_point_memory();
+        while !account.is_overfull(true) {
+            other_points.set_byte_count(other_points.get_byte_count() + 1_000);
+        }
+        other_points.set_byte_count(other_points.get_byte_count() - 10_000);
+        replica.node.block_pool(Pool::Background);
+        let mut load = Box::pin(ReplicaStore::open(&replica.context, DIRECTORY.as_ref()));
+        assert!(timeout(Duration::from_secs(5), &mut load).await.is_err());
+        assert!(account.is_overfull(true) && !account.is_overfull(false));
     });
 }
 

@@ -8,7 +8,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use futures::{FutureExt, future::try_join};
 use liveshard_model::{Error, GlobalShardId, Result, SpaceLevel};
 use liveshard_replica::{ChildStore, Derivation, ParentFork, ShardReplica, to_member};
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, MemoryCharge};
 use liveshard_shard_map::{Replica, Shard, ShardMap, Split, SplitCommand, SplitStage};
 use liveshard_storage::{MANIFEST_FILE_NAME, Manifest, ReplicaStore};
 use tokio::time::{sleep, timeout};
@@ -16,8 +16,6 @@ use tokio::time::{sleep, timeout};
 use super::reports::{ChildPhase, ChildReport};
 use crate::{context::Context, origin_recorder::OriginRecorder, staging::Staging};
 
-/// The backlog of a child may take this fraction of the available memory.
-const BACKLOG_MEMORY_DIVISOR: u64 = 8;
 /// An undecided split is cancelled after this many consecutive failures, if they span `FAILURE_TIMEOUT`.
 const MAX_FAILURE_COUNT: u32 = 4;
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -72,7 +70,7 @@ impl ChildBuilder {
                     let (context, key) = (self.context.clone(), self.key);
                     tokio::select! {
                         biased;
-                        error = wait_for_low_space(&context, key) => Err(error),
+                        error = wait_for_shortage(&context, key) => Err(error),
                         result = self.derive_from_parent(&split, parent) => result,
                     }
                 }
@@ -218,16 +216,14 @@ impl ChildBuilder {
             runtime, storage, ..
         } = &*self.context;
         runtime.pass_failpoint("split.fork_parent").await;
-        let max_backlog_bytes = runtime.get_available_memory_bytes() / BACKLOG_MEMORY_DIVISOR;
-        let fork = ParentFork::new(parent, max_backlog_bytes).await?;
+        // The child loads all points of its parent.
+        let _memory = self.reserve_child_memory(parent.get_store().get_point_memory_bytes())?;
+        let fork = ParentFork::new(parent).await?;
         let manifest = fork.get_checkpoint().get_manifest();
         self.update_report(|report| {
             (report.phase, report.total_point_count) =
                 (ChildPhase::Loading, manifest.get_point_count());
         });
-        let _memory = (is_undecided(&self.context, self.key)
-            .then(|| manifest.reserve_point_memory(storage)))
-        .transpose()?;
 
         let (disk, directory) = (runtime.get_disk(), self.staging.get_directory());
         self.staging.discard_files().await?;
@@ -253,6 +249,25 @@ impl ChildBuilder {
         let derivation = Derivation::new(fork, store.clone(), split.id, hashes)?;
         self.update_report(|report| report.phase = ChildPhase::Deleting);
         Ok((store, derivation))
+    }
+
+    /// A decided split cannot be cancelled, so its child waits only for memory that is measured to be missing.
+    fn reserve_child_memory(&self, byte_count: u64) -> Result<MemoryCharge> {
+        let Context {
+            runtime, storage, ..
+        } = &*self.context;
+        let available_bytes = runtime.get_available_memory_bytes();
+        if byte_count > available_bytes {
+            return Err(Error::OutOfRange(format!(
+                "the points of the replica need about {byte_count} bytes of memory, but only \
+                 {available_bytes} bytes are available. Delete points, or add memory"
+            )));
+        } else if is_undecided(&self.context, self.key) {
+            return storage.reserve_point_bytes(byte_count);
+        }
+        let mut memory = runtime.get_memory_account().create_point_memory();
+        memory.set_byte_count(byte_count);
+        Ok(memory)
     }
 
     /// Applies the parent's next commands, or returns after `POLL_INTERVAL`.
@@ -366,10 +381,17 @@ fn is_undecided(context: &Context, child_key: GlobalShardId) -> bool {
     .is_some_and(|split| split.stage == SplitStage::Preparing)
 }
 
-/// A full disk blocks the steps of a child without an error, and its files take the space of client writes.
-async fn wait_for_low_space(context: &Context, child_key: GlobalShardId) -> Error {
-    while context.storage.get_space_level() < SpaceLevel::Low || !is_undecided(context, child_key) {
+/// A full disk blocks the steps of a child without an error, and a child takes the space and the memory
+/// of client writes.
+async fn wait_for_shortage(context: &Context, child_key: GlobalShardId) -> Error {
+    loop {
+        if is_undecided(context, child_key) {
+            if context.storage.get_space_level() >= SpaceLevel::Low {
+                return Error::DiskFull("the disk has less free space than its reserve".into());
+            } else if context.runtime.get_memory_account().is_exhausted() {
+                return Error::OutOfRange("the peer has almost no available memory".into());
+            }
+        }
         sleep(POLL_INTERVAL).await;
     }
-    Error::DiskFull("the disk has less free space than its reserve".into())
 }

@@ -1,0 +1,46 @@
+# Memory that others cause, and a backstop that needs no estimate
+
+## Problem
+
+Six scripts got a node killed in plain use, although it had [one account](memory-account.md). Peers' proposals, connections and the backlogs of
+splits were in no share. Some estimate has been wrong in every release, so the next omission must cost refusals instead of the process.
+
+## Charging what is already allocated
+
+A received proposal or an open connection cannot wait for memory, so neither `WorkingMemory` nor a request's scope fits. Only the last option was built.
+
+| Option | Result |
+| --- | --- |
+| The small pool of the request budget | A dozen large proposals would refuse the node's searches. |
+| Its large pool | Under a bulk load, every node fills that pool with its own clients' requests, which wait for other leaders. All would refuse each other. |
+| A guaranteed share each | It must come from the requests or the memtables of every node, also of one that never needs it. |
+| `MemoryConsumer`: each use borrows up to a quarter of the requests' share (chosen) | The request budget shrinks only by what is in use. A charge is three atomic operations, and reads no file. |
+
+A consumer is admitted while the others of its kind are within the limit, whatever its own size. With a test of the sum, a steady flow of small proposals would
+starve a large one forever.
+
+## The backstop
+
+A thread measures the available memory every 20 ms to 1 s, more often the less there is.
+
+| Measured as available | Effect |
+| --- | --- |
+| Under 10/64 or 512 MiB | The allocator returns its free pages after each measurement, and new memory gets no huge pages |
+| Under 5/64 or 256 MiB | The node refuses writes and uploads, runs one client's read at a time, and closes idle connections. Its leaders accept only deletions, its peers' leaders no new points, and an undecided split fails |
+
+An earlier decision rejected refusals by the resident set, because a deletion returns little to the kernel, and so they might never end. That is still true. So reads
+continue one at a time, and the threshold is far above the limit of the points, which decides in ordinary operation.
+
+Another program can cause these refusals, on a node without a cgroup limit. The machine then has under 256 MiB available, and the node is usually the kernel's first victim.
+
+## Freed parts of huge pages
+
+They stay charged until the kernel splits the page, and `anon` omits them. The anonymous LRU lists include them, but counting those was rejected: the kernel splits only
+under pressure, and a node that refuses writes causes none, so its refusals would not end. Instead, a shortage turns huge pages off, as a limit under 1 GiB does. That
+stops the growth of this memory before the limit, and does not measure it. No kill by it was reproduced on a node of 1 GiB or more.
+
+## Limits
+
+- Admitted work finishes, so one request or job that allocates more than 5/64 beyond its estimate can still end a node. So can a peer's read, which is never refused.
+- The Chinese dictionary (73 MB), the validation of uploads, and one oversized payload, file or merge have no charge that refuses them. Only the backstop covers them.
+- The estimate of a replica that a transfer or a restore brings is still low for large payload indexes.
