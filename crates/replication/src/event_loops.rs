@@ -215,6 +215,9 @@ impl Replication {
         {
             record.record_peer_id(peer_id);
         }
+        for &node_id in &reconnected_nodes {
+            self.0.context.barrier.handle_reconnection(node_id);
+        }
         for group in self.list_groups() {
             group.step_driver(|driver| {
                 driver.raft.set_live_nodes(view.live_nodes.clone());

@@ -9,8 +9,9 @@ mod peer_queue;
 mod slot;
 mod table;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use liveshard_model::{NodeId, ReplicaId};
 use liveshard_raft::{Answer, Member, Ticket};
 use liveshard_transport::{Message, TrafficClass, Transport};
@@ -18,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Notify, oneshot},
-    time::{Instant, timeout_at},
+    time::{Instant, sleep_until},
 };
 
 pub(crate) use self::slot::PublishedState;
@@ -105,6 +106,14 @@ impl ReadBarrier {
         }
     }
 
+    /// Reports that a request to `node_id`, or its response, may have been lost.
+    pub fn handle_reconnection(&self, node_id: NodeId) {
+        let request = self.0.table.lock().abandon_request(node_id);
+        if let Some(request) = request {
+            self.send_request(request);
+        }
+    }
+
     /// Returns the local replicas whose leader has stopped answering barrier requests.
     pub fn take_replicas_with_silent_leader(&self) -> Vec<ReplicaId> {
         let get_round_trip_time = |id| self.0.transport.get_peer_status(id).round_trip_time;
@@ -119,8 +128,10 @@ impl ReadBarrier {
     ) -> Vec<Result<u64, BarrierError>> {
         let mut read = Read::new(replica_ids);
         let mut retry_delay = MIN_RETRY_DELAY;
+        // The queries of a retry wait behind the earlier ones, whose answers may suffice.
+        let mut attempts = FuturesUnordered::new();
         loop {
-            let leadership_changed = self.0.leadership_changed.notified();
+            let mut leadership_changed = pin!(self.0.leadership_changed.notified());
             let is_retry = read.has_ticket();
             let now = Instant::now();
             let (latch, all_answered) = oneshot::channel();
@@ -133,14 +144,28 @@ impl ReadBarrier {
             if read.is_complete() || now >= deadline {
                 break;
             }
+            attempts.push(all_answered);
             let retry_time = deadline.min(now + retry_delay);
-            let _ = timeout_at(retry_time, all_answered).await;
-            self.0.table.lock().collect_outcomes(&mut read);
-            if read.is_complete() {
+            let is_complete = loop {
+                tokio::select! {
+                    biased;
+                    Some(_) = attempts.next() => {
+                        let is_complete = self.0.table.lock().collect_outcomes(&mut read);
+                        if is_complete || !is_retry {
+                            break is_complete;
+                        }
+                    }
+                    () = &mut leadership_changed, if is_retry => break false,
+                    () = sleep_until(retry_time) => {
+                        if is_retry {
+                            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                        }
+                        break false;
+                    }
+                }
+            };
+            if is_complete {
                 break;
-            }
-            if is_retry && timeout_at(retry_time, leadership_changed).await.is_err() {
-                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             }
         }
         read.outcomes

@@ -1,16 +1,16 @@
 //! Batches the barrier queries of concurrent reads to one peer.
+//!
+//! One request is in flight, so the rate of requests falls as the peer becomes slower.
 
-use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use liveshard_model::NodeId;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{MIN_RETRY_DELAY, Query, Ticket};
 
-/// Queries wait for the previous response, which batches them under load. On a slow or lossy link,
-/// a read that arrives this long after the previous request starts another.
-const PIPELINE_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_IN_FLIGHT_COUNT: usize = 64;
+/// A request without a response counts as lost after this time, or after a reconnection.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A peer is silent if it has a request, and sends no response for this long plus
 /// `SILENCE_ROUND_TRIP_COUNT` round trips.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -31,8 +31,10 @@ pub(super) struct PeerQueue {
     /// The ticket of the last request. It identifies the batch that is being queued.
     pub last_ticket: Ticket,
     pub latches: Vec<Latch>,
-    in_flight: VecDeque<InFlightRequest>,
-    /// Set by the first request after a response or after `take_response_timeout`.
+    in_flight: Option<InFlightRequest>,
+    /// The send time of the first request since the last response.
+    wait_start_time: Option<Instant>,
+    /// Set by the first query after a response or after `take_response_timeout`.
     silence_start_time: Option<Instant>,
     /// The mean latency of the responses, and the time of the last one.
     latency: Option<(Duration, Instant)>,
@@ -44,8 +46,8 @@ pub(super) struct OutgoingRequest {
     pub queries: Vec<Query>,
 }
 
+/// The request with `PeerQueue::last_ticket`.
 struct InFlightRequest {
-    ticket: Ticket,
     send_time: Instant,
     latches: Vec<Latch>,
 }
@@ -65,9 +67,11 @@ impl PeerQueue {
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
-        self.in_flight
-            .front()
-            .is_some_and(|request| now >= request.send_time + MIN_RETRY_DELAY)
+        self.find_overdue_duration(now).is_some()
+    }
+
+    pub fn find_overdue_duration(&self, now: Instant) -> Option<Duration> {
+        now.checked_duration_since(self.wait_start_time? + MIN_RETRY_DELAY)
     }
 
     /// Zero for a peer that has never answered.
@@ -93,23 +97,19 @@ impl PeerQueue {
 
     /// Returns the queued queries under the new `ticket`, if they should be sent now.
     pub fn take_request(&mut self, ticket: Ticket, now: Instant) -> Option<OutgoingRequest> {
-        let is_busy = self
-            .in_flight
-            .back()
-            .is_some_and(|request| now < request.send_time + PIPELINE_INTERVAL);
-        if is_busy || self.queries.is_empty() {
+        if self.queries.is_empty() {
             return None;
         }
-        if self.in_flight.len() == MAX_IN_FLIGHT_COUNT {
-            self.in_flight.pop_front();
+        self.silence_start_time.get_or_insert(now);
+        if (self.in_flight.as_ref()).is_some_and(|last| now < last.send_time + RESPONSE_TIMEOUT) {
+            return None;
         }
-        self.in_flight.push_back(InFlightRequest {
-            ticket,
+        self.in_flight = Some(InFlightRequest {
             send_time: now,
             latches: std::mem::take(&mut self.latches),
         });
         self.last_ticket = ticket;
-        self.silence_start_time.get_or_insert(now);
+        self.wait_start_time.get_or_insert(now);
         let next_queries = Vec::with_capacity(self.queries.len());
         Some(OutgoingRequest {
             node_id: self.node_id,
@@ -118,22 +118,24 @@ impl PeerQueue {
         })
     }
 
-    /// Returns the latches of the request with `ticket` and of earlier, lost requests.
+    /// Lets the next request be sent at once, because the last one may be lost.
+    pub fn abandon_request(&mut self) {
+        self.in_flight = None;
+    }
+
+    /// Returns the latches of the request with `ticket`, unless it was abandoned.
     pub fn take_latches(&mut self, ticket: Ticket, now: Instant) -> Vec<Latch> {
         self.silence_start_time = None;
-        let mut latches = Vec::new();
-        while let Some(mut request) = self
-            .in_flight
-            .pop_front_if(|request| request.ticket <= ticket)
-        {
-            if request.ticket == ticket {
-                let sum = self.estimate_latency(now) * (WINDOW_RESPONSE_COUNT - 1);
-                let mean = (sum + (now - request.send_time)) / WINDOW_RESPONSE_COUNT;
-                self.latency = Some((mean, now));
-            }
-            request.latches.append(&mut latches);
-            latches = request.latches;
+        if ticket != self.last_ticket {
+            return Vec::new();
         }
-        latches
+        self.wait_start_time = None;
+        let Some(request) = self.in_flight.take() else {
+            return Vec::new();
+        };
+        let sum = self.estimate_latency(now) * (WINDOW_RESPONSE_COUNT - 1);
+        let mean = (sum + (now - request.send_time)) / WINDOW_RESPONSE_COUNT;
+        self.latency = Some((mean, now));
+        request.latches
     }
 }

@@ -132,7 +132,16 @@ impl Table {
         replica_ids
     }
 
-    pub fn collect_outcomes(&self, read: &mut Read) {
+    /// Returns the queries that have waited for a response which may never arrive.
+    pub fn abandon_request(&mut self, node_id: NodeId) -> Option<OutgoingRequest> {
+        let peer = &mut self.peers[*self.peer_indexes.get(&node_id)?];
+        peer.abandon_request();
+        self.last_ticket += 1;
+        peer.take_request(self.last_ticket, Instant::now())
+    }
+
+    /// Returns whether `read` is complete.
+    pub fn collect_outcomes(&self, read: &mut Read) -> bool {
         let ticket = read.ticket;
         for (replica_id, outcome) in read.list_pending() {
             let slot = self.slots.get(replica_id);
@@ -140,6 +149,7 @@ impl Table {
                 slot.get_outcome(ticket)
             });
         }
+        read.is_complete()
     }
 
     /// Queues the queries that `read` needs, and returns the requests to send. `latch` waits for
@@ -344,7 +354,7 @@ impl Attempt {
                     let is_slow = fast_position.is_some_and(|fast| fast != *position);
                     (
                         has_refused,
-                        peer.is_overdue(now),
+                        peer.find_overdue_duration(now),
                         !peer.has_latch(latch),
                         is_slow,
                     )

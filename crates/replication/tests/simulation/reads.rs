@@ -257,3 +257,58 @@ fn a_barrier_avoids_a_slow_voter_and_tries_it_again_later() {
         });
     }
 }
+
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
+
+/// Leaves node 0 with one live peer, which is `SLOW_ROUND_TRIP` away.
+async fn leave_one_slow_peer(cluster: &Cluster) {
+    cluster.append_value(0, 7).await.unwrap();
+    cluster.nodes[2].kill_process();
+    let latency_ms = SLOW_ROUND_TRIP.as_millis() as u64 / 2;
+    (cluster.simulation.get_network()).set_latency_ms(latency_ms..=latency_ms);
+    for _ in 0..3 {
+        sleep(Duration::from_millis(500)).await;
+        cluster.read_values(0).await.unwrap();
+    }
+}
+
+#[test]
+fn a_slow_peer_gets_one_request_per_round_trip() {
+    run_cluster_test(3, 3, async |cluster| {
+        leave_one_slow_peer(cluster).await;
+        let network = cluster.simulation.get_network();
+        let count_sent_bytes = async |read_count, interval| {
+            let start_bytes = network.get_sent_bytes();
+            let reads = (0..read_count).map(async |index| {
+                sleep(interval * index).await;
+                let start_time = Instant::now();
+                assert_eq!(cluster.read_values(0).await, Ok(vec![7]));
+                assert!(start_time.elapsed() <= 2 * SLOW_ROUND_TRIP);
+            });
+            join_all(reads).await;
+            network.get_sent_bytes() - start_bytes
+        };
+        let sequential_bytes = count_sent_bytes(50, SLOW_ROUND_TRIP).await;
+        let concurrent_bytes = count_sent_bytes(2000, SLOW_ROUND_TRIP / 40).await;
+        assert!(
+            2 * concurrent_bytes < 3 * sequential_bytes,
+            "{concurrent_bytes} and {sequential_bytes}"
+        );
+    });
+}
+
+#[test]
+fn a_request_that_is_lost_with_its_connection_is_repeated_without_a_timeout() {
+    run_cluster_test(3, 3, async |cluster| {
+        leave_one_slow_peer(cluster).await;
+        let reset_connections = async {
+            sleep(SLOW_ROUND_TRIP / 4).await;
+            let network = cluster.simulation.get_network();
+            network.reset_connections(&cluster.nodes[0], &cluster.nodes[1]);
+        };
+        let start_time = Instant::now();
+        let (outcome, ()) = tokio::join!(cluster.read_values(0), reset_connections);
+        assert_eq!(outcome, Ok(vec![7]));
+        assert!(start_time.elapsed() < 6 * SLOW_ROUND_TRIP);
+    });
+}
