@@ -6,15 +6,15 @@ use liveshard_model::NodeId;
 use liveshard_transport::PeerStatus;
 use tokio::time::Instant;
 
-/// The first failure and three failed starts. A node that misses a heartbeat while it loads has fewer.
-const MIN_FAILURE_COUNT: u32 = 4;
+/// The failed starts after the first failure. Missed heartbeats of one process do not count.
+const MIN_FAILED_START_COUNT: u64 = 3;
 
 /// The period from a node's failure until it has served for `CrashLoopDetector::recovery_duration`.
 struct Outage {
     start_time: Instant,
-    failure_count: u32,
-    /// `PeerStatus::last_heard` during the latest failure.
-    last_heard: Instant,
+    /// `PeerStatus::process_count` during the first failure.
+    first_process_count: u64,
+    failed_start_count: u64,
     /// When the node was last seen unreachable, or with a replica that it had not opened.
     last_inactive_time: Instant,
 }
@@ -43,13 +43,13 @@ impl CrashLoopDetector {
         if let Some(last_heard) = status.last_heard.filter(|_| !status.is_reachable) {
             let outage = self.outages.entry(node_id).or_insert(Outage {
                 start_time: last_heard,
-                failure_count: 1,
-                last_heard,
+                first_process_count: status.process_count,
+                failed_start_count: 0,
                 last_inactive_time: now,
             });
             // This also counts a process that started and exited between two calls.
-            outage.failure_count += u32::from(outage.last_heard != last_heard);
-            (outage.last_heard, outage.last_inactive_time) = (last_heard, now);
+            outage.failed_start_count = status.process_count - outage.first_process_count;
+            outage.last_inactive_time = now;
         } else if let Some(outage) = self.outages.get_mut(&node_id) {
             if is_loading() {
                 outage.last_inactive_time = now;
@@ -62,7 +62,7 @@ impl CrashLoopDetector {
     /// Returns the time since the first failure of a node that is in a crash loop.
     pub fn find_downtime(&self, node_id: NodeId) -> Option<Duration> {
         let outage = self.outages.get(&node_id)?;
-        (outage.failure_count >= MIN_FAILURE_COUNT).then(|| outage.start_time.elapsed())
+        (outage.failed_start_count >= MIN_FAILED_START_COUNT).then(|| outage.start_time.elapsed())
     }
 
     pub fn retain_nodes(&mut self, is_retained: impl Fn(&NodeId) -> bool) {

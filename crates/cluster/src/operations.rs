@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use liveshard_model::{
     CreateCollection, Error, GlobalShardId, MapVersion, NodeId, Result, ShardOperation,
 };
@@ -68,12 +68,19 @@ impl Cluster {
 
     /// Returns once the peer `node_id` has the map `version`, or is unreachable.
     async fn wait_for_peer_map(&self, node_id: NodeId, version: MapVersion) {
-        let mut backoff = Backoff::for_foreground();
-        while self.is_node_reachable(node_id)
-            && (self.membership.transport.probe_peer(node_id).await)
-                .is_ok_and(|gauges| gauges.map_version < version)
-        {
-            backoff.wait_for_retry().await;
+        let transport = &self.membership.transport;
+        let poll_version = async {
+            let mut backoff = Backoff::for_foreground();
+            while (transport.probe_peer(node_id).await).is_ok_and(|peer| peer.map_version < version)
+            {
+                backoff.wait_for_retry().await;
+            }
+        };
+        let mut peer_changes = transport.subscribe_peer_changes();
+        tokio::select! {
+            biased;
+            _ = peer_changes.wait_for(|()| !self.is_node_reachable(node_id)).map(drop) => {}
+            () = poll_version => {}
         }
     }
 

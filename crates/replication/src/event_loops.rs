@@ -1,10 +1,6 @@
 //! Routes the node's events to its groups: messages, WAL syncs, peer changes and ticks.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
 use liveshard_model::NodeId;
 use liveshard_raft::{AUDIT_INTERVAL, Body, LogId, Member, Message, TICK_INTERVAL};
@@ -177,54 +173,6 @@ impl Replication {
                 _ = durable_sequences.changed() => {}
                 _ = recorded_sequences.changed() => {}
             }
-        }
-    }
-
-    async fn watch_peers(self) {
-        let mut peer_changes = self.0.context.transport.subscribe_peer_changes();
-        peer_changes.mark_changed();
-        while peer_changes.changed().await.is_ok() {
-            self.refresh_peer_view();
-        }
-    }
-
-    pub(crate) fn refresh_peer_view(&self) {
-        let transport = &self.0.context.transport;
-        let mut view = self.0.peer_view.lock();
-        let generations: BTreeMap<NodeId, u64> = transport
-            .list_peers()
-            .into_iter()
-            .map(|node_id| (node_id, transport.get_peer_status(node_id)))
-            .filter(|(_, status)| !status.is_down)
-            .map(|(node_id, status)| (node_id, status.connection_generation))
-            .collect();
-        if generations == view.connection_generations {
-            return;
-        }
-        let reconnected_nodes: Vec<NodeId> = generations
-            .iter()
-            .filter(|(node_id, generation)| {
-                view.connection_generations.get(node_id) != Some(generation)
-            })
-            .map(|(node_id, _)| *node_id)
-            .collect();
-        view.live_nodes = Arc::new(generations.keys().copied().collect());
-        view.connection_generations = generations;
-        if let Some(record) = &self.0.context.watermarks.boot_record
-            && let Some(&peer_id) = view.live_nodes.last()
-        {
-            record.record_peer_id(peer_id);
-        }
-        for &node_id in &reconnected_nodes {
-            self.0.context.barrier.handle_reconnection(node_id);
-        }
-        for group in self.list_groups() {
-            group.step_driver(|driver| {
-                driver.raft.set_live_nodes(view.live_nodes.clone());
-                reconnected_nodes
-                    .iter()
-                    .for_each(|node_id| driver.raft.handle_reconnection(*node_id));
-            });
         }
     }
 

@@ -27,6 +27,7 @@ mod lag;
 mod late_rejection;
 mod logged_commands;
 mod outbox;
+mod peer_view;
 mod replication;
 mod restrictions;
 mod retention;

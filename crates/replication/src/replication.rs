@@ -32,6 +32,7 @@ use crate::{
     entry_memory::EntryMemory,
     group::{HANDOVER_TIMEOUT, POLL_INTERVAL},
     outbox::Outbox,
+    peer_view::PeerView,
     restrictions::Restrictions,
     truncation::detect_truncation,
     watermarks::WatermarkTracker,
@@ -54,13 +55,6 @@ pub(crate) struct Registry {
     /// An earlier process may have run any replica up to this id, even if the WAL lacks it.
     last_earlier_replica_id: Mutex<ReplicaId>,
     request_ids: RequestIdAllocator,
-}
-
-/// The state of the failure detector that all running groups have been told.
-#[derive(Default)]
-pub(crate) struct PeerView {
-    pub live_nodes: Arc<BTreeSet<NodeId>>,
-    pub connection_generations: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone)]

@@ -1,6 +1,13 @@
 //! Failure detection. A heartbeat is a round trip, so a one-way partition fails it on both sides.
+//!
+//! A late heartbeat starts the failover, but closes nothing, because its peer may only be slow. See
+//! `journal/decisions/suspect-peers.md`.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::{Pin, pin},
+    sync::Arc,
+    time::Duration,
+};
 
 use liveshard_model::MapVersion;
 use serde::{Deserialize, Serialize};
@@ -25,6 +32,9 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(600);
 /// does not make the peers look silent.
 const TIMEOUT_STEP: Duration = Duration::from_millis(50);
 const SILENCE_STEP_COUNT: u32 = 6;
+/// After these further steps, the connections close. TCP's own retransmissions would find a restored
+/// link later than new connections do.
+const SUSPICION_STEP_COUNT: u32 = 28;
 /// The first heartbeat on a connection also waits for two handshakes.
 const CONNECT_STEP_COUNT: u32 = 20;
 
@@ -71,6 +81,7 @@ pub(crate) struct Heartbeat(pub Gauges);
 impl Rpc for Heartbeat {
     const NAME: &'static str = "transport.heartbeat_v2";
     const CLASS: TrafficClass = TrafficClass::Control;
+    const WAITS_FOR_SUSPECT_PEER: bool = true;
     type Response = Gauges;
 }
 
@@ -82,13 +93,8 @@ pub(crate) async fn monitor_peer(shared: &Arc<Shared>, peer: &Arc<Peer>) {
     loop {
         let connection = peer.get_heartbeat_connection(shared);
         let status = peer.get_status();
-        let step_count = if status.is_reachable {
-            SILENCE_STEP_COUNT
-        } else {
-            CONNECT_STEP_COUNT
-        };
         let send_time = Instant::now();
-        if let Some(gauges) = exchange_heartbeat(shared, &connection, step_count).await {
+        if let Some(gauges) = exchange_heartbeat(shared, peer, &connection).await {
             peer.record_heartbeat(shared, send_time, gauges);
             may_reconnect = true;
             backoff.record_success();
@@ -127,13 +133,28 @@ async fn wait_until_heartbeat_due(shared: &Shared, peer: &Peer, connection: &Out
 
 async fn exchange_heartbeat(
     shared: &Shared,
+    peer: &Peer,
     connection: &OutboundConnection,
-    step_count: u32,
 ) -> Option<Gauges> {
-    let mut call = pin!(send_heartbeat(shared, connection));
+    let (status, mut call) = (peer.get_status(), pin!(send_heartbeat(shared, connection)));
+    if !status.is_reachable {
+        return wait_in_steps(call, CONNECT_STEP_COUNT).await?.ok();
+    }
+    match wait_in_steps(call.as_mut(), SILENCE_STEP_COUNT).await {
+        Some(response) => response.ok(),
+        // A silent relay is left at once, because the direct link may work.
+        None if status.relay_id.is_some() => None,
+        None => {
+            peer.mark_suspect(shared);
+            wait_in_steps(call, SUSPICION_STEP_COUNT).await?.ok()
+        }
+    }
+}
+
+async fn wait_in_steps<F: Future>(mut future: Pin<&mut F>, step_count: u32) -> Option<F::Output> {
     for _ in 0..step_count {
-        if let Ok(response) = timeout(TIMEOUT_STEP, &mut call).await {
-            return response.ok();
+        if let Ok(output) = timeout(TIMEOUT_STEP, &mut future).await {
+            return Some(output);
         }
     }
     None

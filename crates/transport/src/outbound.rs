@@ -35,10 +35,16 @@ pub(crate) struct OutboundConnection {
     pub closed: CancellationToken,
 }
 
+struct Caller {
+    /// `None` once the call has failed. Its `PendingCall` then cancels the handler.
+    response_sender: Option<oneshot::Sender<Result<Bytes, RpcError>>>,
+    waits_for_suspect_peer: bool,
+}
+
 #[derive(Default)]
 struct Calls {
     last_call_id: u64,
-    pending: BTreeMap<u64, oneshot::Sender<Result<Bytes, RpcError>>>,
+    pending: BTreeMap<u64, Caller>,
     /// The pending calls that wait for a flush.
     queued: BTreeMap<u64, BatchedRequest>,
     is_flush_scheduled: bool,
@@ -88,7 +94,7 @@ impl OutboundConnection {
         Ok(())
     }
 
-    fn register_call(&self) -> Result<PendingCall<'_>, RpcError> {
+    fn register_call<R: Rpc>(&self) -> Result<PendingCall<'_>, RpcError> {
         if self.sender.is_full() {
             return Err(RpcError::Overloaded);
         }
@@ -99,7 +105,11 @@ impl OutboundConnection {
         }
         calls.last_call_id += 1;
         let call_id = calls.last_call_id;
-        calls.pending.insert(call_id, response_sender);
+        let caller = Caller {
+            response_sender: Some(response_sender),
+            waits_for_suspect_peer: R::WAITS_FOR_SUSPECT_PEER,
+        };
+        calls.pending.insert(call_id, caller);
         Ok(PendingCall {
             connection: self,
             call_id,
@@ -112,7 +122,7 @@ impl OutboundConnection {
         request: &R,
         uses_streams: bool,
     ) -> Result<R::Response, RpcError> {
-        let call = self.register_call()?;
+        let call = self.register_call::<R>()?;
         let (method_id, call_id) = (compute_method_id(R::NAME), call.call_id);
         let frame = encode_frame(&(Header::Request { method_id, call_id }, request))?;
         let is_streamed =
@@ -136,7 +146,7 @@ impl OutboundConnection {
             drop(frame);
             return self.call(request, false).await;
         }
-        let call = self.register_call()?;
+        let call = self.register_call::<R>()?;
         let request = BatchedRequest {
             method_id: compute_method_id(R::NAME),
             call_id: call.call_id,
@@ -197,8 +207,8 @@ impl OutboundConnection {
             match reader.read_frame().await? {
                 (Header::Response { call_id, status }, body) => {
                     let caller = self.calls.lock().pending.remove(&call_id);
-                    if let Some(caller) = caller {
-                        let _ = caller.send(status.map(|()| body));
+                    if let Some(sender) = caller.and_then(|caller| caller.response_sender) {
+                        let _ = sender.send(status.map(|()| body));
                     }
                 }
                 (Header::Message { method_id }, body) => {
@@ -209,6 +219,15 @@ impl OutboundConnection {
                         "expected a response or a message, received {header:?}"
                     )));
                 }
+            }
+        }
+    }
+
+    /// Fails the pending calls that do not wait for a suspect peer. The connection stays open.
+    pub(crate) fn abandon_calls(&self) {
+        for caller in self.calls.lock().pending.values_mut() {
+            if !caller.waits_for_suspect_peer {
+                caller.response_sender = None;
             }
         }
     }

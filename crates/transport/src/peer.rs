@@ -36,8 +36,13 @@ const MAX_ROUND_TRIP_FACTOR: u32 = 4;
 pub struct PeerStatus {
     /// Whether heartbeats currently complete their round trip. False before the first one.
     pub is_reachable: bool,
-    /// Whether the last connection attempt or heartbeat failed. False before the first one.
+    /// Whether the last connection attempt or heartbeat failed or is late. False before the first one.
     pub is_down: bool,
+    /// Whether the peer is down only because a heartbeat is late. Calls to it fail, but its
+    /// connections stay open, and carry messages and heartbeats.
+    pub is_suspect: bool,
+    /// How many processes have connected under the peer's id.
+    pub process_count: u64,
     /// When this node sent the latest heartbeat that the peer answered. A response that waited in
     /// a socket buffer while this node was paused therefore does not count as recent.
     pub last_heard: Option<Instant>,
@@ -58,6 +63,10 @@ pub struct PeerStatus {
 }
 
 impl PeerStatus {
+    fn is_connected(&self) -> bool {
+        self.is_reachable || self.is_suspect
+    }
+
     /// Whether the peer is reachable and its disk has not failed.
     pub fn is_healthy(&self) -> bool {
         self.is_reachable && !self.gauges.disk_stall.is_node_failure()
@@ -72,7 +81,7 @@ impl PeerStatus {
     fn update_mean_round_trip_time(&self, sample: Duration) -> Duration {
         let mean = self.mean_round_trip_time;
         // The first heartbeat on a connection includes its handshakes.
-        if !self.is_reachable {
+        if !self.is_connected() {
             return mean;
         }
         if mean.is_zero() {
@@ -113,6 +122,16 @@ pub(crate) struct PeerState {
 }
 
 impl PeerState {
+    fn record_failure(&mut self, is_suspect: bool) {
+        self.status = PeerStatus {
+            is_reachable: false,
+            is_down: true,
+            is_suspect,
+            last_failure_time: Some(Instant::now()),
+            ..self.status
+        };
+    }
+
     fn replace_route(&mut self, relay_id: Option<NodeId>) {
         self.status.relay_id = relay_id;
         for connection in std::mem::take(&mut self.connections).values() {
@@ -189,14 +208,15 @@ impl Peer {
         self.reconnect_requested.notify_one();
     }
 
-    /// Returns the connection of `class`, unless the peer is down.
+    /// Returns the connection of `class`, unless the peer is down. `accepts_suspect` exempts a suspect one.
     pub(crate) fn get_connection(
         self: &Arc<Self>,
         shared: &Arc<Shared>,
         class: TrafficClass,
+        accepts_suspect: bool,
     ) -> Result<Arc<OutboundConnection>, RpcError> {
         let mut state = self.state.lock();
-        if state.status.is_down {
+        if state.status.is_down && !(accepts_suspect && state.status.is_suspect) {
             return Err(RpcError::Unreachable);
         }
         Ok(self.get_or_open_connection(&mut state, shared, class))
@@ -282,10 +302,10 @@ impl Peer {
         is_unconfirmed
     }
 
-    /// A peer that is down gets its new generation when it becomes reachable.
+    /// A peer without connections gets its new generation when it becomes reachable.
     fn report_message_loss(&self, shared: &Shared) {
         let mut state = self.state.lock();
-        if state.status.is_reachable {
+        if state.status.is_connected() {
             state.status.connection_generation += 1;
             drop(state);
             shared.peer_changes.send_replace(());
@@ -298,6 +318,7 @@ impl Peer {
         state.status = PeerStatus {
             is_reachable: true,
             is_down: false,
+            is_suspect: false,
             last_heard: Some(send_time),
             round_trip_time,
             mean_round_trip_time: state.status.update_mean_round_trip_time(round_trip_time),
@@ -317,18 +338,42 @@ impl Peer {
         }
     }
 
+    /// Fails the pending calls, so that their callers turn to other nodes, and looks for a relay.
+    pub(crate) fn mark_suspect(&self, shared: &Shared) {
+        let mut state = self.state.lock();
+        state.record_failure(true);
+        for connection in state.connections.values() {
+            connection.abandon_calls();
+        }
+        drop(state);
+        self.suspect_route();
+        tracing::info!(peer = %self.node_id, "a heartbeat of the peer is late");
+        shared.peer_changes.send_replace(());
+    }
+
     /// Closes all connections, which fails their pending calls.
     pub(crate) fn mark_down(&self, shared: &Shared) {
         let mut state = self.state.lock();
-        let was_down = std::mem::replace(&mut state.status.is_down, true);
-        state.status.is_reachable = false;
-        state.status.last_failure_time = Some(Instant::now());
+        let was_down = state.status.is_down && !state.status.is_suspect;
+        state.record_failure(false);
         state.replace_route(None);
         drop(state);
         self.suspect_route();
         if !was_down {
             tracing::info!(peer = %self.node_id, "peer is unreachable");
             shared.peer_changes.send_replace(());
+        }
+    }
+
+    /// Records the process that has connected. The connections to a silent predecessor are useless.
+    pub(crate) fn record_process(&self, token: ProcessToken) {
+        let mut state = self.state.lock();
+        if state.process_token.replace(token) != Some(token) {
+            state.status.process_count += 1;
+            if state.status.is_suspect {
+                let relay_id = state.status.relay_id;
+                state.replace_route(relay_id);
+            }
         }
     }
 }

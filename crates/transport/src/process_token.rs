@@ -45,6 +45,6 @@ pub(crate) async fn admit_process(
             _ => return false,
         }
     }
-    peer.state.lock().process_token = Some(token);
+    peer.record_process(token);
     true
 }

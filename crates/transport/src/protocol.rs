@@ -55,6 +55,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Identifies the handler on the wire.
     const NAME: &'static str;
     const CLASS: TrafficClass;
+    /// Whether a pending call continues when its peer becomes suspect. Otherwise it fails.
+    const WAITS_FOR_SUSPECT_PEER: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 

@@ -27,7 +27,7 @@ impl Rpc for CheckLink {
 pub(crate) async fn check_link(shared: Arc<Shared>, node_id: NodeId) -> bool {
     shared.runtime.pass_failpoint("transport.check_link").await;
     let peer = (shared.get_peer(node_id)).filter(|peer| peer.has_direct_link());
-    match peer.and_then(|peer| peer.get_connection(&shared, TrafficClass::Control).ok()) {
+    match peer.and_then(|peer| (peer.get_connection(&shared, TrafficClass::Control, false)).ok()) {
         Some(connection) => send_heartbeat(&shared, &connection).await.is_ok(),
         None => false,
     }

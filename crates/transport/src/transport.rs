@@ -318,7 +318,7 @@ impl Transport {
     ) -> Result<R::Response, RpcError> {
         if node_id != self.get_node_id() {
             return self
-                .get_connection(node_id, R::CLASS)?
+                .get_connection(node_id, R::CLASS, R::WAITS_FOR_SUSPECT_PEER)?
                 .call(request, R::CLASS == TrafficClass::Replication)
                 .await;
         }
@@ -342,7 +342,7 @@ impl Transport {
         budget: FrameBudget,
     ) -> Result<R::Response, RpcError> {
         let (runtime, scheduler) = (&self.0.runtime, &self.0.flush_scheduler);
-        let connection = self.get_connection(node_id, R::CLASS)?;
+        let connection = self.get_connection(node_id, R::CLASS, R::WAITS_FOR_SUSPECT_PEER)?;
         if R::CLASS != TrafficClass::Query
             || runtime.get_cluster_version() < ClusterVersion::V4
             || scheduler.try_charge_frame(budget)
@@ -354,8 +354,9 @@ impl Transport {
     }
 
     /// Returns the response of the peer `node_id` to a heartbeat that is sent after this call.
+    /// Unlike `call`, it waits for a suspect peer.
     pub async fn probe_peer(&self, node_id: NodeId) -> Result<Gauges, RpcError> {
-        let connection = self.get_connection(node_id, TrafficClass::Control)?;
+        let connection = self.get_connection(node_id, TrafficClass::Control, true)?;
         send_heartbeat(&self.0, &connection).await
     }
 
@@ -417,7 +418,7 @@ impl Transport {
 
     /// Like `send_message`. `Backlog::add_message` decides whether there is a `stream_id`.
     pub fn send_in_stream<M: Message>(&self, node_id: NodeId, stream_id: Option<u64>, message: &M) {
-        if let Ok(connection) = self.get_connection(node_id, M::CLASS)
+        if let Ok(connection) = self.get_connection(node_id, M::CLASS, true)
             && let Err(error) = connection.send_message(stream_id, message)
         {
             tracing::warn!(peer = %node_id, name = M::NAME, %error, "cannot queue a message");
@@ -429,11 +430,12 @@ impl Transport {
         &self,
         node_id: NodeId,
         class: TrafficClass,
+        accepts_suspect: bool,
     ) -> Result<Arc<OutboundConnection>, RpcError> {
         self.0
             .get_peer(node_id)
             .ok_or(RpcError::Unreachable)?
-            .get_connection(&self.0, class)
+            .get_connection(&self.0, class, accepts_suspect)
     }
 
     /// Returns the other nodes that `set_peers` named, in ascending order.
@@ -467,7 +469,7 @@ impl Transport {
         }
     }
 
-    /// Signals each change of a peer's `is_reachable`, `is_down` or `connection_generation`.
+    /// Signals each change of a peer's `is_reachable`, `is_down`, `is_suspect` or `connection_generation`.
     pub fn subscribe_peer_changes(&self) -> watch::Receiver<()> {
         self.0.peer_changes.subscribe()
     }

@@ -85,6 +85,38 @@ fn crash_behind_a_relay_is_detected_without_a_timeout() {
 }
 
 #[test]
+fn late_heartbeats_cause_no_handshake_and_no_relay() {
+    run_with_nodes(async |simulation, nodes, get_status| {
+        let network = simulation.get_network();
+        let attempt_count = network.get_connection_attempt_count();
+        for pause_ms in [450, 700, 1500] {
+            nodes[1].pause_process();
+            sleep(Duration::from_millis(pause_ms)).await;
+            assert!(get_status().is_down && get_status().is_suspect);
+            nodes[1].resume_process();
+            wait_until(ONE_SECOND / 20, || get_status().is_reachable).await;
+            sleep(ONE_SECOND / 2).await;
+        }
+        assert_eq!(network.get_connection_attempt_count(), attempt_count);
+        nodes[1].pause_process();
+        sleep(3 * ONE_SECOND).await;
+        assert!(get_status().is_down && !get_status().is_suspect);
+    });
+}
+
+#[test]
+fn successor_of_a_suspect_process_is_reconnected_at_once() {
+    run_with_nodes(async |_, nodes, get_status| {
+        nodes[1].cut_power();
+        wait_until(ONE_SECOND / 2, || get_status().is_suspect).await;
+        nodes[1].restart_process();
+        let _transport = start_transport(&nodes[1], 2).await;
+        wait_until(ONE_SECOND / 20, || get_status().is_reachable).await;
+        assert_eq!(get_status().process_count, 2);
+    });
+}
+
+#[test]
 fn flapping_link_stays_unused() {
     run_with_nodes(async |simulation, nodes, get_status| {
         for round_index in 0..5 {

@@ -247,6 +247,29 @@ fn one_way_partition_fails_pending_calls_until_it_heals() {
 }
 
 #[test]
+fn suspect_peer_receives_messages_and_cancellations() {
+    run_with_endpoints(async |_, caller, callee| {
+        let (sender, mut numbers) = tokio::sync::mpsc::unbounded_channel();
+        (callee.transport)
+            .register_message_handler(move |_, Sequence(number)| sender.send(number).unwrap());
+        let call = caller.transport.call(CALLEE_ID, &Sleep(Duration::MAX));
+        let pause_callee = async {
+            sleep(ONE_SECOND / 10).await;
+            callee.node.pause_process();
+        };
+        assert_eq!(
+            tokio::join!(call, pause_callee).0,
+            Err(RpcError::Disconnected)
+        );
+        caller.transport.send_message(CALLEE_ID, &Sequence(7));
+        sleep(ONE_SECOND).await;
+        callee.node.resume_process();
+        assert_eq!(timeout(ONE_SECOND, numbers.recv()).await, Ok(Some(7)));
+        wait_until(ONE_SECOND, || Arc::strong_count(&callee.handler_token) == 2).await;
+    });
+}
+
+#[test]
 fn connection_reset_advances_the_generation_without_a_failure() {
     run_with_endpoints(async |simulation, caller, callee| {
         let generation = caller

@@ -307,6 +307,10 @@ impl Raft {
         }
     }
 
+    pub fn get_live_nodes(&self) -> &Arc<BTreeSet<NodeId>> {
+        &self.live_nodes
+    }
+
     /// Sets the nodes that the failure detector does not consider down. The own node is implied.
     pub fn set_live_nodes(&mut self, live_nodes: Arc<BTreeSet<NodeId>>) {
         for progress in self.list_progress_mut() {

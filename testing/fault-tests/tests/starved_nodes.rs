@@ -1,0 +1,125 @@
+//! Service beside a starved node. Durations are virtual time.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use liveshard_fault_tests::{Host, REBUILD_DELAY, TestCluster, Workload};
+use liveshard_history::Write;
+use liveshard_model::Service;
+use liveshard_simulator::{Simulation, run_simulation};
+use tokio::time::{Instant, sleep};
+
+const NAME: &str = "products";
+const ONE_SECOND: Duration = Duration::from_secs(1);
+
+/// Returns the hosts of the only shard, its leader first, and then the other hosts.
+async fn start_shard(
+    simulation: &Simulation,
+    host_count: usize,
+    rebuild_delay: Duration,
+) -> (TestCluster, Workload, Vec<Host>) {
+    let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
+        options.cluster.policy.rebuild_delay = rebuild_delay;
+    })
+    .await;
+    let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+    workload.load_static_points(20).await;
+    let mut hosts = cluster.list_first_shard_hosts(NAME);
+    let mut other_hosts = cluster.list_hosts();
+    other_hosts.retain(|other| hosts.iter().all(|host| host.index != other.index));
+    hosts.extend(other_hosts);
+    for host in &hosts {
+        write_and_search(&workload, host).await;
+    }
+    sleep(ONE_SECOND).await;
+    (cluster, workload, hosts)
+}
+
+async fn write_and_search(workload: &Workload, host: &Host) {
+    let (keys, write) = (
+        [host.index as u64],
+        Write::Upsert(workload.allocate_write_id()),
+    );
+    let (write, search) = tokio::join!(
+        workload.write_keys(host, &keys, write),
+        workload.search_neighbors(host, 10)
+    );
+    write.unwrap();
+    search.unwrap();
+}
+
+/// Starts a write and a search every 20 ms, on each of `hosts` in turn. Panics if one fails.
+async fn send_requests(workload: &Workload, hosts: &[Host], duration: Duration) {
+    let delays = (0..duration.as_millis() as u64).step_by(20);
+    let requests = (delays.zip(hosts.iter().cycle())).map(async |(delay_ms, host)| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        write_and_search(workload, host).await;
+    });
+    join_all(requests).await;
+}
+
+async fn pause_in_each_second(host: &Host, pause: Duration, second_count: u32) {
+    for _ in 0..second_count {
+        host.machine.pause_process();
+        sleep(pause).await;
+        host.machine.resume_process();
+        sleep(ONE_SECOND - pause).await;
+    }
+}
+
+fn get_term(cluster: &TestCluster, host: &Host) -> u64 {
+    let replica = host.find_replica(cluster.get_collection(NAME).shards[0].key);
+    replica.unwrap().get_group().get_status().term
+}
+
+#[test]
+fn shard_keeps_its_quorum_beside_one_dead_and_one_pausing_replica() {
+    for (seed, host_count) in [(0, 3), (1, 6), (2, 6)] {
+        run_simulation(seed, async |simulation| {
+            let (cluster, workload, hosts) =
+                start_shard(&simulation, host_count, 100 * REBUILD_DELAY).await;
+            hosts[2].machine.cut_power();
+            let coordinators = [&hosts[..1], &hosts[3..]].concat();
+            let term = get_term(&cluster, &hosts[0]);
+            tokio::join!(
+                pause_in_each_second(&hosts[1], Duration::from_millis(600), 10),
+                send_requests(&workload, &coordinators, 10 * ONE_SECOND),
+            );
+            assert_eq!(get_term(&cluster, &hosts[0]), term);
+            workload.check_history();
+        });
+    }
+}
+
+#[test]
+fn late_heartbeats_are_no_crash_loop() {
+    run_simulation(0, async |simulation| {
+        let (cluster, _, hosts) = start_shard(&simulation, 4, REBUILD_DELAY).await;
+        let map = cluster.load_latest_map();
+        let replicas = cluster.get_collection(NAME).shards[0].replicas.clone();
+        let info = hosts[0].run_request(async |node| node.get_cluster_info().await);
+        let leader_id = info.await.unwrap().metadata_leader;
+        let host = (hosts[1..3].iter()).find(|host| Some(host.get_node_id()) != leader_id);
+        pause_in_each_second(host.unwrap(), Duration::from_millis(600), 20).await;
+        assert_eq!(cluster.get_collection(NAME).shards[0].replicas, replicas);
+        assert_eq!(cluster.load_latest_map().metadata_group, map.metadata_group);
+    });
+}
+
+/// A heartbeat is sent within 100 ms, and is late after 300 ms. The rest is the election and the write.
+#[test]
+fn write_fails_over_from_a_silent_leader_once_a_heartbeat_is_late() {
+    let mut latencies = Vec::from_iter((0..20).map(|seed| {
+        run_simulation(seed, async |simulation| {
+            let (cluster, workload, hosts) = start_shard(&simulation, 5, REBUILD_DELAY).await;
+            cluster.sleep_random_duration(100).await;
+            hosts[0].machine.cut_power();
+            let (start_time, write) = (Instant::now(), Write::Upsert(workload.allocate_write_id()));
+            workload.write_keys(&hosts[3], &[0], write).await.unwrap();
+            start_time.elapsed()
+        })
+    }));
+    latencies.sort();
+    println!("{latencies:?}");
+    assert!(latencies[19] < Duration::from_millis(480), "{latencies:?}");
+}
