@@ -12,6 +12,7 @@ from .network import PEER_PORT, drop_packets, heal_network, split_network
 from .node import Node
 from .programs import run_program
 from .scenario import get_release_binary, log_message, run_scenario
+from .starvation import CpuQuota, throttle_packets
 from .waiting import SetupError, poll_until, wait_until
 
 __all__ = [
@@ -19,6 +20,7 @@ __all__ = [
     "PEER_PORT",
     "VECTOR_CONFIG",
     "Cluster",
+    "CpuQuota",
     "JsonValue",
     "Node",
     "SetupError",
@@ -36,5 +38,6 @@ __all__ = [
     "run_program",
     "run_scenario",
     "split_network",
+    "throttle_packets",
     "wait_until",
 ]

@@ -1,5 +1,6 @@
 """Creates nodes, and founds clusters of them."""
 
+import shutil
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -90,6 +91,12 @@ class Cluster:
     def stop_nodes(self) -> None:
         for node in self.all_nodes:
             node.stop_process()
+
+    def copy_logs(self, output_directory: Path | None) -> None:
+        if output_directory:
+            output_directory.mkdir(parents=True, exist_ok=True)
+            for path in self.directory.glob("*.log"):
+                shutil.copy(path, output_directory)
 
     def run_command(self, *arguments: str) -> CommandResult:
         """Runs a subcommand of the binary under test in `directory`."""

@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import shutil
 import signal
 import sys
 import tempfile
@@ -55,10 +54,7 @@ def find_violation(scenario: Scenario, arguments: argparse.Namespace) -> str | N
             return scenario(cluster, arguments.control)
         finally:
             cluster.stop_nodes()
-            if arguments.log_directory:
-                arguments.log_directory.mkdir(parents=True, exist_ok=True)
-                for path in cluster.directory.glob("*.log"):
-                    shutil.copy(path, arguments.log_directory)
+            cluster.copy_logs(arguments.log_directory)
 
 
 def run_scenario(scenario: Scenario) -> NoReturn:
