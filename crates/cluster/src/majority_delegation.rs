@@ -87,11 +87,11 @@ impl MajorityDelegation {
         }
     }
 
-    /// Returns the last reachable node of this node's group, and how long to wait for it. The first
-    /// nodes tend to be metadata voters.
+    /// Returns the last node of this node's group that is reachable and not slow, and how long to
+    /// wait for it. The first nodes tend to be metadata voters.
     fn choose_delegate(&self) -> Option<(NodeId, Duration)> {
         let (map, own_id) = (self.membership.load_map(), self.membership.node_id);
-        let node_count = map.nodes.len();
+        let (node_count, transport) = (map.nodes.len(), &self.membership.transport);
         if node_count < MIN_NODE_COUNT
             || map.cluster_version < ClusterVersion::V4
             || Instant::now() < *self.resume_time.lock()
@@ -103,7 +103,8 @@ impl MajorityDelegation {
         let own_index = iterate_ids().position(|node_id| node_id == own_id)?;
         let (node_id, status) = (iterate_ids().skip(own_index - own_index % group_size))
             .take_while(|&node_id| node_id != own_id)
-            .map(|node_id| (node_id, self.membership.transport.get_peer_status(node_id)))
+            .filter(|&node_id| !transport.is_clearly_slower(node_id, own_id))
+            .map(|node_id| (node_id, transport.get_peer_status(node_id)))
             .find(|(_, status)| status.is_reachable)?;
         let hedge_delay = MIN_HEDGE_DELAY
             + 2 * compute_round_interval(node_count / 2)

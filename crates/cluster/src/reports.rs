@@ -79,7 +79,10 @@ pub(crate) async fn collect_reports(
         response.map(Result::ok)
     });
     let reports = join_all(calls).await;
-    let mut observations = Observations::default();
+    let mut observations = Observations {
+        slow_node_ids: membership.transport.list_slow_nodes(),
+        ..Observations::default()
+    };
     for (node_id, report) in node_ids.into_iter().zip(reports) {
         let conditions = observations.replica_conditions.entry(node_id).or_default();
         if report.is_err() && membership.is_healthy(node_id) && !is_disk_hung(node_id) {

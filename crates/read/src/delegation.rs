@@ -131,7 +131,9 @@ fn choose_delegates(
         replication_factor: resolved.collection.config.replication_factor as usize,
     };
     let is_usable = |&node_id: &NodeId| {
-        !history.is_penalized(node_id) && reader.transport.get_peer_status(node_id).is_responsive()
+        !history.is_penalized(node_id)
+            && reader.transport.get_peer_status(node_id).is_responsive()
+            && !reader.transport.is_clearly_slower(node_id, own_id)
     };
     let mut node_ids = (topology.iterate_delegate_indexes(load, reader.runtime.get_unix_time()))
         .filter_map(|index| map.nodes.keys().nth(index).copied())

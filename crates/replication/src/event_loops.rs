@@ -13,6 +13,7 @@ use crate::{
 };
 
 const TICKS_PER_AUDIT: u128 = AUDIT_INTERVAL.as_millis() / TICK_INTERVAL.as_millis();
+const TICKS_PER_SPEED_CHECK: u128 = 5;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Replication {
@@ -214,6 +215,9 @@ impl Replication {
                 self.log_awaited_cancellations();
             }
             (context.watermarks).announce_watermark(is_audit, || has_recovering_replica(&groups));
+            if tick_number % TICKS_PER_SPEED_CHECK == 0 {
+                groups.iter().for_each(Group::yield_to_faster_voter);
+            }
             if is_audit {
                 self.audit_groups(&groups);
                 self.send_backlog_probes();

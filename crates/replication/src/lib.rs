@@ -31,6 +31,7 @@ mod peer_view;
 mod replication;
 mod restrictions;
 mod retention;
+mod slow_leaders;
 mod state_machine;
 mod status;
 mod stored_log;

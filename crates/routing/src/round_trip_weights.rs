@@ -27,8 +27,8 @@ impl RoundTripWeights {
     /// Ignores nodes without a measurement, which includes the coordinator itself.
     pub fn from_statuses<'a>(statuses: impl Iterator<Item = &'a PeerStatus>) -> Self {
         let nearest = statuses
-            .filter(|status| !status.mean_round_trip_time.is_zero())
-            .min_by_key(|status| status.mean_round_trip_time);
+            .filter(|status| !status.recent_round_trip_times.mean.is_zero())
+            .min_by_key(|status| status.recent_round_trip_times.mean);
         let nearest = nearest.copied().unwrap_or_default();
         let spare_share = (BUSY_CPU_PERMILLE - f64::from(nearest.gauges.cpu_permille))
             / (BUSY_CPU_PERMILLE - SPARE_CPU_PERMILLE);
@@ -49,7 +49,7 @@ impl RoundTripWeights {
 }
 
 fn estimate_part_duration(status: &PeerStatus) -> Duration {
-    MIN_PART_DURATION + status.mean_round_trip_time
+    MIN_PART_DURATION + status.recent_round_trip_times.mean
 }
 
 #[cfg(test)]
@@ -59,10 +59,8 @@ mod tests {
     /// Returns the weights in percent.
     fn compute_weights(round_trips_us: [u64; 3], cpu_permille: u16) -> [u32; 3] {
         let statuses = round_trips_us.map(|round_trip_us| {
-            let mut status = PeerStatus {
-                mean_round_trip_time: Duration::from_micros(round_trip_us),
-                ..PeerStatus::default()
-            };
+            let mut status = PeerStatus::default();
+            status.recent_round_trip_times.mean = Duration::from_micros(round_trip_us);
             status.gauges.cpu_permille = cpu_permille;
             status
         });

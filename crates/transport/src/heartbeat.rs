@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::MapVersion;
+use liveshard_model::{ClusterVersion, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -85,6 +85,44 @@ impl Rpc for Heartbeat {
     type Response = Gauges;
 }
 
+/// Replaces the monitor's `Heartbeat` from cluster version 5 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimedHeartbeat {
+    gauges: Gauges,
+    /// The sender's `RoundTripTimes::peak` to the receiver.
+    round_trip_time: Duration,
+}
+
+impl Rpc for TimedHeartbeat {
+    const NAME: &'static str = "transport.timed_heartbeat";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    const WAITS_FOR_SUSPECT_PEER: bool = true;
+    /// With the receiver's `PeerStatus::typical_round_trip_time`.
+    type Response = (Gauges, Option<Duration>);
+}
+
+impl Shared {
+    /// Records the `gauges` of the peer `from`, and returns those of this node.
+    pub(crate) fn exchange_gauges(&self, from: NodeId, gauges: Gauges) -> Gauges {
+        if let Some(peer) = self.get_peer(from) {
+            peer.state.lock().status.gauges = gauges;
+        }
+        *self.gauges.lock()
+    }
+
+    pub(crate) fn answer_timed_heartbeat(
+        &self,
+        from: NodeId,
+        heartbeat: TimedHeartbeat,
+    ) -> (Gauges, Option<Duration>) {
+        if let Some(peer) = self.get_peer(from) {
+            peer.state.lock().reported_round_trip_time = Some(heartbeat.round_trip_time);
+        }
+        let gauges = self.exchange_gauges(from, heartbeat.gauges);
+        (gauges, self.refresh_own_round_trip_time())
+    }
+}
+
 /// Maintains the status of `peer` until the peer is removed.
 pub(crate) async fn monitor_peer(shared: &Arc<Shared>, peer: &Arc<Peer>) {
     // A connection that closes after it has worked is reopened once before the peer counts as down.
@@ -136,7 +174,19 @@ async fn exchange_heartbeat(
     peer: &Peer,
     connection: &OutboundConnection,
 ) -> Option<Gauges> {
-    let (status, mut call) = (peer.get_status(), pin!(send_heartbeat(shared, connection)));
+    let status = peer.get_status();
+    let mut call = pin!(async {
+        if shared.runtime.get_cluster_version() < ClusterVersion::V5 {
+            return send_heartbeat(shared, connection).await;
+        }
+        let heartbeat = TimedHeartbeat {
+            gauges: *shared.gauges.lock(),
+            round_trip_time: status.recent_round_trip_times.peak,
+        };
+        let (gauges, round_trip_time) = connection.call(&heartbeat, false).await?;
+        peer.state.lock().status.typical_round_trip_time = round_trip_time;
+        Ok(gauges)
+    });
     if !status.is_reachable {
         return wait_in_steps(call, CONNECT_STEP_COUNT).await?.ok();
     }

@@ -27,6 +27,7 @@ mod resolver;
 mod route;
 mod running_calls;
 mod send_queue;
+mod slowness;
 mod streams;
 mod transport;
 
@@ -36,5 +37,6 @@ pub use heartbeat::{DiskStall, Gauges, HEARTBEAT_INTERVAL};
 pub use lineage::Lineage;
 pub use peer::PeerStatus;
 pub use protocol::{MAX_FRAME_BYTES, Message, Rpc, RpcError, TrafficClass};
+pub use slowness::RoundTripTimes;
 pub use streams::Backlog;
 pub use transport::Transport;

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    Gauges, RpcError, TrafficClass,
+    Gauges, RoundTripTimes, RpcError, TrafficClass,
     handshake::{Hello, open_connection},
     outbound::OutboundConnection,
     process_token::ProcessToken,
@@ -27,10 +27,6 @@ use crate::{
 
 /// Bounds the rate at which senders resend to a peer that keeps closing a connection.
 const MESSAGE_LOSS_REPORT_DELAY: Duration = Duration::from_millis(10);
-/// The window of `PeerStatus::mean_round_trip_time`: 1.6 s for a peer in use, and up to 10 s otherwise.
-const ROUND_TRIP_WINDOW_COUNT: u32 = 16;
-/// A longer round trip counts as this multiple of the mean plus 1 ms, so that one stall has little effect.
-const MAX_ROUND_TRIP_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerStatus {
@@ -48,8 +44,10 @@ pub struct PeerStatus {
     pub last_heard: Option<Instant>,
     /// The duration of that heartbeat. Zero before the first one.
     pub round_trip_time: Duration,
-    /// The moving average of `round_trip_time`.
-    pub mean_round_trip_time: Duration,
+    pub recent_round_trip_times: RoundTripTimes,
+    /// The median of the `RoundTripTimes::peak` that the node's peers measure to it, from cluster
+    /// version 5 on.
+    pub typical_round_trip_time: Option<Duration>,
     /// Increases whenever messages to the peer may have been lost and can be sent again.
     pub connection_generation: u64,
     /// The latest values that the peer reported.
@@ -63,7 +61,7 @@ pub struct PeerStatus {
 }
 
 impl PeerStatus {
-    fn is_connected(&self) -> bool {
+    pub(crate) fn is_connected(&self) -> bool {
         self.is_reachable || self.is_suspect
     }
 
@@ -75,20 +73,6 @@ impl PeerStatus {
     /// Whether the peer is expected to answer a request that uses its disk without delay.
     pub fn is_responsive(&self) -> bool {
         self.is_reachable && !self.gauges.disk_stall.is_stalled()
-    }
-
-    /// Returns the mean that includes `sample`.
-    fn update_mean_round_trip_time(&self, sample: Duration) -> Duration {
-        let mean = self.mean_round_trip_time;
-        // The first heartbeat on a connection includes its handshakes.
-        if !self.is_connected() {
-            return mean;
-        }
-        if mean.is_zero() {
-            return sample;
-        }
-        let sample = sample.min(mean * MAX_ROUND_TRIP_FACTOR + Duration::from_millis(1));
-        (mean * (ROUND_TRIP_WINDOW_COUNT - 1) + sample) / ROUND_TRIP_WINDOW_COUNT
     }
 
     /// Returns the time since the peer or its disk last responded, unless it never has.
@@ -116,6 +100,8 @@ pub(crate) struct PeerState {
     pub status: PeerStatus,
     /// The token of the process that has most recently connected under this id.
     pub process_token: Option<ProcessToken>,
+    /// The peer's `RoundTripTimes::peak` to this node.
+    pub reported_round_trip_time: Option<Duration>,
     /// Whether a heartbeat or a connection attempt has failed on the current route.
     is_route_suspect: bool,
     connections: BTreeMap<TrafficClass, Arc<OutboundConnection>>,
@@ -315,13 +301,16 @@ impl Peer {
     pub(crate) fn record_heartbeat(&self, shared: &Shared, send_time: Instant, gauges: Gauges) {
         let mut state = self.state.lock();
         let (was_reachable, round_trip_time) = (state.status.is_reachable, send_time.elapsed());
+        // The first heartbeat on a connection includes its handshakes.
+        if let Some(time) = (state.status.last_heard).filter(|_| state.status.is_connected()) {
+            (state.status.recent_round_trip_times).add_sample(round_trip_time, send_time - time);
+        }
         state.status = PeerStatus {
             is_reachable: true,
             is_down: false,
             is_suspect: false,
             last_heard: Some(send_time),
             round_trip_time,
-            mean_round_trip_time: state.status.update_mean_round_trip_time(round_trip_time),
             connection_generation: state.status.connection_generation + u64::from(!was_reachable),
             gauges,
             ..state.status

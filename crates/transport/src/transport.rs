@@ -33,6 +33,7 @@ use crate::{
     replica_lags::LagTable,
     resolver::Resolver,
     route::maintain_route,
+    slowness::OwnRoundTripTime,
 };
 
 /// One per node. Clones are cheap and share all state.
@@ -48,6 +49,7 @@ pub(crate) struct Shared {
     pub lineage: Mutex<Lineage>,
     pub handlers: Handlers,
     pub gauges: Mutex<Gauges>,
+    pub own_round_trip_time: Mutex<OwnRoundTripTime>,
     pub lags: LagTable,
     pub peer_changes: watch::Sender<()>,
     pub resolver: Resolver,
@@ -96,14 +98,6 @@ impl Shared {
         }
     }
 
-    /// Records the `gauges` of the peer `from`, and returns those of this node.
-    fn exchange_gauges(&self, from: NodeId, gauges: Gauges) -> Gauges {
-        if let Some(peer) = self.get_peer(from) {
-            peer.state.lock().status.gauges = gauges;
-        }
-        *self.gauges.lock()
-    }
-
     pub(crate) fn get_peer_identity(&self, node_id: NodeId) -> Identity {
         Identity {
             node_id,
@@ -143,6 +137,7 @@ impl Transport {
             lineage: Mutex::default(),
             handlers: Handlers::default(),
             gauges: Mutex::default(),
+            own_round_trip_time: Mutex::default(),
             lags: LagTable::default(),
             peer_changes: watch::Sender::new(()),
             resolver: Resolver::default(),
@@ -168,6 +163,10 @@ impl Transport {
         let shared = self.0.clone();
         self.register_handler(move |from, Heartbeat(gauges)| {
             std::future::ready(shared.exchange_gauges(from, gauges))
+        });
+        let shared = self.0.clone();
+        self.register_handler(move |from, heartbeat| {
+            std::future::ready(shared.answer_timed_heartbeat(from, heartbeat))
         });
         let shared = self.0.clone();
         self.register_handler(move |_, CheckLink(node_id)| check_link(shared.clone(), node_id));
@@ -459,6 +458,7 @@ impl Transport {
                 is_reachable: true,
                 last_heard: Some(tokio::time::Instant::now()),
                 gauges: *self.0.gauges.lock(),
+                typical_round_trip_time: self.0.own_round_trip_time.lock().value,
                 protocol_version: Some(ClusterVersion::LATEST),
                 ..PeerStatus::default()
             },

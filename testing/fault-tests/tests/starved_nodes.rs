@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use liveshard_fault_tests::{Host, REBUILD_DELAY, TestCluster, Workload};
 use liveshard_history::Write;
-use liveshard_model::Service;
-use liveshard_simulator::{Simulation, run_simulation};
+use liveshard_model::{NodeId, Service};
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use tokio::time::{Instant, sleep};
 
 const NAME: &str = "products";
@@ -67,6 +67,11 @@ async fn pause_in_each_second(host: &Host, pause: Duration, second_count: u32) {
     }
 }
 
+async fn fetch_metadata_leader(host: &Host) -> NodeId {
+    let info = host.run_request(async |node| node.get_cluster_info().await);
+    info.await.unwrap().metadata_leader.unwrap()
+}
+
 fn get_term(cluster: &TestCluster, host: &Host) -> u64 {
     let replica = host.find_replica(cluster.get_collection(NAME).shards[0].key);
     replica.unwrap().get_group().get_status().term
@@ -97,9 +102,8 @@ fn late_heartbeats_are_no_crash_loop() {
         let (cluster, _, hosts) = start_shard(&simulation, 4, REBUILD_DELAY).await;
         let map = cluster.load_latest_map();
         let replicas = cluster.get_collection(NAME).shards[0].replicas.clone();
-        let info = hosts[0].run_request(async |node| node.get_cluster_info().await);
-        let leader_id = info.await.unwrap().metadata_leader;
-        let host = (hosts[1..3].iter()).find(|host| Some(host.get_node_id()) != leader_id);
+        let leader_id = fetch_metadata_leader(&hosts[0]).await;
+        let host = (hosts[1..3].iter()).find(|host| host.get_node_id() != leader_id);
         pause_in_each_second(host.unwrap(), Duration::from_millis(600), 20).await;
         assert_eq!(cluster.get_collection(NAME).shards[0].replicas, replicas);
         assert_eq!(cluster.load_latest_map().metadata_group, map.metadata_group);
@@ -122,4 +126,63 @@ fn write_fails_over_from_a_silent_leader_once_a_heartbeat_is_late() {
     latencies.sort();
     println!("{latencies:?}");
     assert!(latencies[19] < Duration::from_millis(480), "{latencies:?}");
+}
+
+fn set_latency_ms(cluster: &TestCluster, slow_host: &Host, latency_ms: u64) {
+    let network = cluster.simulation.get_network();
+    for host in cluster.list_hosts() {
+        network.set_link_latency_ms(&slow_host.machine, &host.machine, latency_ms..=latency_ms);
+    }
+}
+
+fn is_leader(cluster: &TestCluster, host: &Host) -> bool {
+    let replica = host.find_replica(cluster.get_collection(NAME).shards[0].key);
+    replica.unwrap().get_group().get_status().is_leader
+}
+
+#[test]
+fn slow_leader_yields_once_and_returns_after_its_recovery() {
+    for (seed, host_count, has_dead_replica) in [(0, 3, false), (1, 6, false), (2, 6, true)] {
+        run_simulation(seed, async |simulation| {
+            let (cluster, workload, hosts) =
+                start_shard(&simulation, host_count, 100 * REBUILD_DELAY).await;
+            if has_dead_replica {
+                hosts[2].machine.kill_process();
+            }
+            let term = get_term(&cluster, &hosts[0]);
+            set_latency_ms(&cluster, &hosts[0], 30);
+            for duration in [5 * ONE_SECOND, 60 * ONE_SECOND] {
+                send_requests(&workload, &hosts[..2], duration).await;
+                assert!(!is_leader(&cluster, &hosts[0]));
+                assert_eq!(get_term(&cluster, &hosts[0]), term + 1);
+            }
+            set_latency_ms(&cluster, &hosts[0], 1);
+            wait_until(60 * ONE_SECOND, || is_leader(&cluster, &hosts[0])).await;
+            workload.check_history();
+        });
+    }
+}
+
+#[test]
+fn slow_metadata_leader_yields() {
+    run_simulation(0, async |simulation| {
+        let (cluster, _, hosts) = start_shard(&simulation, 5, REBUILD_DELAY).await;
+        let leader_id = fetch_metadata_leader(&hosts[0]).await;
+        set_latency_ms(&cluster, &cluster.find_host(leader_id).unwrap(), 30);
+        sleep(5 * ONE_SECOND).await;
+        assert_ne!(fetch_metadata_leader(&hosts[0]).await, leader_id);
+    });
+}
+
+#[test]
+fn leader_stays_if_the_other_voters_are_slow_too() {
+    run_simulation(0, async |simulation| {
+        let (cluster, workload, hosts) = start_shard(&simulation, 8, REBUILD_DELAY).await;
+        let term = get_term(&cluster, &hosts[0]);
+        for (host, latency_ms) in hosts.iter().zip([30, 15, 15]) {
+            set_latency_ms(&cluster, host, latency_ms);
+        }
+        send_requests(&workload, &hosts, 10 * ONE_SECOND).await;
+        assert_eq!(get_term(&cluster, &hosts[0]), term);
+    });
 }

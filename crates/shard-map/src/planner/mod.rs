@@ -51,6 +51,8 @@ pub struct Observations {
     pub replica_conditions: BTreeMap<NodeId, BTreeMap<GlobalShardId, ReplicaCondition>>,
     /// The nodes that answer heartbeats, but whose report timed out, as on a saturated network.
     pub timed_out_node_ids: BTreeSet<NodeId>,
+    /// The nodes whose heartbeats take several times as long as those of the median node.
+    pub slow_node_ids: BTreeSet<NodeId>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(GlobalShardId, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.
@@ -89,6 +91,10 @@ impl Planner<'_> {
 
     pub fn is_reachable(&self, node_id: NodeId) -> bool {
         self.get_downtime(node_id).is_none()
+    }
+
+    fn is_slow(&self, node_id: NodeId) -> bool {
+        self.observations.slow_node_ids.contains(&node_id)
     }
 
     /// A removed node never returns, so its downtime is unlimited.

@@ -127,3 +127,19 @@ fn fill_uses_every_slot_of_the_new_nodes_until_it_ends() {
         assert!(fixture.count_replicas().values().all_equal());
     }
 }
+
+#[test]
+fn slow_node_is_the_last_choice_as_the_source_and_the_target_of_a_rebuild() {
+    let plan_rebuild = |slow_ids: &[NodeId]| {
+        let mut fixture = Fixture::new(5, 1).with_collection(1, 3);
+        fixture.observations.slow_node_ids.extend(slow_ids);
+        fixture.set_downtime(NodeId(1), REBUILD_DELAY);
+        fixture.run_controller();
+        let request = fixture.get_shard(0).transfer.unwrap().to_request();
+        [request.source_node_id, request.added_node_id].map(Option::unwrap)
+    };
+    let first_ids = plan_rebuild(&[]);
+    let second_ids = plan_rebuild(&first_ids);
+    assert!(second_ids.iter().all(|id| !first_ids.contains(id)));
+    assert_eq!(plan_rebuild(&[first_ids, second_ids].concat()), first_ids);
+}

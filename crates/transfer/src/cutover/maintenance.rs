@@ -78,6 +78,8 @@ fn find_older_successor(context: &Context, replica: &ShardReplica) -> Option<Mem
             member.replica_id < group.get_member().replica_id
                 && index >= progress.commit_index
                 && get_status(member).is_responsive()
+                && !(context.transport)
+                    .is_clearly_slower(member.node_id, group.get_member().node_id)
                 && !is_in_maintenance(&map, member.node_id)
                 && shard.find_replica(member.node_id).is_some()
         })

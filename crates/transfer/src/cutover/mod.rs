@@ -192,6 +192,7 @@ async fn execute_step(
             if is_active
                 && connection.is_some()
                 && connection == get_connection()
+                && !transport.is_clearly_slower(node_id, transport.get_node_id())
                 && !maintenance::is_log_required(context, replica, preferred)
             {
                 replica

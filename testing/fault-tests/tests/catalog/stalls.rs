@@ -60,7 +60,11 @@ fn large_entry_on_a_slow_link_commits_and_delays_no_other_group() {
 fn reads_on_a_distant_link_replace_no_leader() {
     for latency_ms in [30, 60, 120] {
         run_simulation(1, async |simulation| {
-            let cluster = TestCluster::start(&simulation, 3).await;
+            // From version 5 on, a distant leader hands over by itself, which would hide a failover.
+            let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+                options.cluster.max_cluster_version = liveshard_model::ClusterVersion::V4;
+            })
+            .await;
             Workload::create_collection(&cluster, NAME, 1, 3).await;
             cluster.wait_for_convergence().await;
             let (hosts, network) = (

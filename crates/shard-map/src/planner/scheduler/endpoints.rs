@@ -30,8 +30,8 @@ pub(super) struct AlignmentKey {
 }
 
 impl Scheduler<'_> {
-    /// Prefers working replicas, and the source of already staged files. Among equally loaded
-    /// replicas, the preferred leader is the last choice.
+    /// Prefers working replicas, nodes that are not slow, and the source of already staged files.
+    /// Among equally loaded replicas, the preferred leader is the last choice.
     pub(super) fn select_source(&self, shard: &Shard) -> Option<NodeId> {
         let requeued = self.planner.map.find_requeued_transfer(shard.key);
         let staged_id = requeued.and_then(|requeued| requeued.request.source_node_id);
@@ -42,6 +42,7 @@ impl Scheduler<'_> {
                 let condition = self.planner.get_replica_condition(node_id, shard.key);
                 (
                     !condition.is_working(),
+                    self.planner.is_slow(node_id),
                     slots.rebuild_count,
                     Some(node_id) != staged_id,
                     slots.other_count,
@@ -49,9 +50,9 @@ impl Scheduler<'_> {
             })
     }
 
-    /// The best targets share a rack with the fewest replicas of the shard and then hold the
-    /// fewest replicas. While they are all busy the shard waits, because its placement outlasts
-    /// the delay.
+    /// The best targets share a rack with the fewest replicas of the shard, then are not slow, and
+    /// then hold the fewest replicas. While they are all busy the shard waits, because its placement
+    /// outlasts the delay.
     pub(super) fn select_target(
         &mut self,
         shard: &Shard,
@@ -102,7 +103,7 @@ impl Scheduler<'_> {
         }
         let best_targets = (best_rack_targets.into_iter())
             .filter(|&id| !planner.is_unreachable_for(id, TARGET_CONNECT_TIMEOUT))
-            .min_set_by_key(|&id| self.get_load(id).replica_count);
+            .min_set_by_key(|&id| (planner.is_slow(id), self.get_load(id).replica_count));
         (best_targets.into_iter())
             .filter(|&id| planner.is_reachable(id) && get_failure_count(id) == 0)
             .min_by_key(|&id| self.get_load(id).incoming)
