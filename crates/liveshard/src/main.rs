@@ -5,7 +5,6 @@
 mod allocator;
 mod backup_store;
 mod cluster_monitor;
-mod cpu_monitor;
 mod demo;
 mod dev;
 mod directory_store;

@@ -17,7 +17,7 @@ use liveshard_api::{Server, ServerOptions};
 use liveshard_cli_support::arguments::parse_duration;
 use liveshard_model::{ClusterVersion, Service};
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
-use liveshard_runtime::{Pool, Runtime};
+use liveshard_runtime::Runtime;
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -25,7 +25,6 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     backup_store::open_backup_store,
     cluster_monitor::monitor_cluster,
-    cpu_monitor::monitor_cpu,
     history_exchange::exchange_history,
     logging::{LogFormat, install_logger},
     security::SecurityOptions,
@@ -285,8 +284,6 @@ async fn serve_until_exit(
     let _history = runtime.spawn_task(exchange_history(node.clone(), server.clone()));
     let _readiness_monitor =
         runtime.spawn_task(release_clients_when_unready(node.clone(), server.clone()));
-    let core_count = runtime.get_thread_count(Pool::Query);
-    let _cpu_monitor = runtime.spawn_task(monitor_cpu(node.clone(), core_count));
     let rest = runtime.spawn_task(liveshard_api::serve_rest(
         bind(&options.http_addr).await?,
         node.clone(),

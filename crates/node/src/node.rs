@@ -149,15 +149,6 @@ impl Node {
         Some(&self.components.get()?.transport)
     }
 
-    /// Tells the other nodes which fraction of its cores this process has recently used.
-    pub fn report_cpu_utilization(&self, utilization: f32) {
-        if let Some(components) = self.components.get() {
-            components
-                .transport
-                .set_cpu_permille((1000.0 * utilization) as u16);
-        }
-    }
-
     /// The request holds the permit until it ends.
     pub(crate) fn admit_request(&self) -> Result<(&Arc<Components>, OwnedSemaphorePermit)> {
         let (components, permit) = self.admit_operator_request()?;

@@ -8,7 +8,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -27,10 +27,9 @@ use liveshard_runtime::{
 };
 use liveshard_transport::{FrameBudget, RpcError};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
-    hedge_schedule::HedgeSchedule,
     memory_retry::MemoryRetry,
     operations::ReadOperation,
     remote_part::{PROGRESS_INTERVAL, RemotePart, measure_encoding},
@@ -42,9 +41,6 @@ use crate::{
 const EXPENSIVE_STALL_FACTOR: u32 = 3;
 /// Ends a read without progress that no other replica can serve. Exceeds the wait for memory.
 const STALLED_READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// At most one in this many parts of a step is hedged early. If more are late, the cause is the
-/// query or the coordinator, and a hedge would be as slow.
-const PARTS_PER_EARLY_HEDGE: usize = 6;
 
 pub(crate) async fn read_all_shards<O: ReadOperation>(
     reader: &ShardReader,
@@ -245,15 +241,8 @@ impl<O: ReadOperation> FanOut<'_, O> {
             let own_id = self.reader.transport.get_node_id();
             assignments.sort_by_key(|assignment| assignment.node_id == own_id);
             let result_size = &ResultSize::default();
-            let (part_count, pending_count) =
-                (assignments.len(), &AtomicUsize::new(assignments.len()));
-            let is_nearly_complete =
-                &|| pending_count.load(Relaxed) * PARTS_PER_EARLY_HEDGE <= part_count;
             let steps = assignments.iter().map(|assignment| async move {
-                let outputs = self
-                    .read_with_hedge(assignment, exclusions, is_nearly_complete)
-                    .await?;
-                pending_count.fetch_sub(1, Relaxed);
+                let outputs = self.read_with_hedge(assignment, exclusions).await?;
                 for (output, _) in &outputs {
                     O::measure_output(output, result_size)
                         .map_err(|error| StepError::Collection(error.into()))?;
@@ -302,7 +291,6 @@ impl<O: ReadOperation> FanOut<'_, O> {
         &self,
         assignment: &Assignment,
         exclusions: &[Exclusion],
-        is_step_nearly_complete: &(impl Fn() -> bool + Sync),
     ) -> StepResult<O::Output> {
         let router = &self.reader.read_router;
         let is_remote = assignment.node_id != self.reader.transport.get_node_id();
@@ -314,23 +302,20 @@ impl<O: ReadOperation> FanOut<'_, O> {
         let mut primary = pin!(self.read_with_failover(assignment, exclusions, &attempt));
         if self.is_hedged() {
             let flush_interval = attempt.frame_budget.map(|budget| budget.flush_interval);
-            let mut schedule = HedgeSchedule::new(router.get_hedge_delay(), flush_interval);
-            let is_allowed = loop {
-                if let Ok(result) = timeout_at(schedule.get_check_time(), &mut primary).await {
-                    return result;
+            let (start_time, delay) = (Instant::now(), router.get_hedge_delay());
+            let wait_for_hedge_time = async {
+                sleep_until(start_time + delay + flush_interval.unwrap_or_default()).await;
+                if let Ok(collection) = get_placement(&self.reader.cluster, self.resolved) {
+                    let duration = router.estimate_hedge_duration(&collection, assignment);
+                    sleep_until(start_time + duration).await;
                 }
-                if !schedule.is_early() {
-                    break self.is_hedged() && router.try_spend_hedge_tokens();
-                }
-                if is_step_nearly_complete()
-                    && self.is_hedged()
-                    && router.try_spend_early_hedge_tokens()
-                {
-                    break true;
-                }
-                schedule.advance_check_time();
             };
-            if is_allowed {
+            tokio::select! {
+                biased;
+                result = &mut primary => return result,
+                () = wait_for_hedge_time => {}
+            }
+            if self.is_hedged() && router.try_spend_hedge_tokens() {
                 let wait_for_progress = async {
                     while !attempt.take_progress() {
                         sleep(PROGRESS_INTERVAL).await;
@@ -338,7 +323,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
                 };
                 tokio::select! {
                     biased;
-                    result = self.race_hedge(&mut primary, assignment, exclusions, schedule.get_regular_time()) => {
+                    result = self.race_hedge(&mut primary, assignment, exclusions) => {
                         if let Some(result) = result {
                             return result;
                         }
@@ -364,10 +349,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             {
                 Ok(result) => return result,
                 Err(_) if attempt.take_progress() => progress_time = Instant::now(),
-                Err(_) => match self
-                    .race_hedge(&mut primary, assignment, exclusions, progress_time)
-                    .await
-                {
+                Err(_) => match self.race_hedge(&mut primary, assignment, exclusions).await {
                     Some(result) => return result,
                     None if attempt.take_progress() => progress_time = Instant::now(),
                     None => {}
@@ -387,13 +369,12 @@ impl<O: ReadOperation> FanOut<'_, O> {
     }
 
     /// Returns `None` if the hedge has failed, and `primary` or another hedge may still succeed.
-    /// A node that loses from `penalty_time` on is avoided by the next reads.
+    /// A node that loses is avoided by the next reads.
     async fn race_hedge(
         &self,
         primary: impl Future<Output = StepResult<O::Output>> + Unpin,
         assignment: &Assignment,
         exclusions: &[Exclusion],
-        penalty_time: Instant,
     ) -> Option<StepResult<O::Output>> {
         let exclusions = [
             exclusions,
@@ -414,11 +395,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             Either::Right((Err(error), _)) if error.is_transient() => None,
             Either::Left((result, _)) | Either::Right((result @ Err(_), _)) => Some(result),
             Either::Right((Ok(outputs), _)) => {
-                let (router, node_id) = (&self.reader.read_router, assignment.node_id);
-                match Instant::now() >= penalty_time {
-                    true => router.penalize_node(node_id),
-                    false => router.record_late_part(node_id),
-                }
+                self.reader.read_router.penalize_node(assignment.node_id);
                 Some(Ok(outputs))
             }
         }
@@ -483,7 +460,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
         };
         let (start_time, _pending_read) =
             (Instant::now(), read_router.track_read(assignment.node_id));
-        let output = match &attempt.remote_part {
+        let (output, barrier_duration) = match &attempt.remote_part {
             Some(part) => {
                 let (parts, node_id) = (&self.reader.remote_parts, assignment.node_id);
                 let _timer = self.reader.runtime.start_stage(Stage::PartCall);
@@ -493,7 +470,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             None => read_local_shards(&self.reader.server, &request).await?,
         };
         if self.is_hedged() {
-            read_router.record_latency(assignment.node_id, start_time.elapsed());
+            read_router.record_latency(assignment.node_id, start_time.elapsed(), barrier_duration);
         }
         let size = ResultSize::default();
         O::measure_output(&output, &size)?;

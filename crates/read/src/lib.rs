@@ -6,7 +6,6 @@ mod delegate_choice;
 mod delegation;
 mod fan_out;
 mod groups;
-mod hedge_schedule;
 mod in_flight_limit;
 mod joined_hits;
 mod memory_retry;

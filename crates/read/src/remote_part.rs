@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
-use liveshard_model::{Error, NodeId, Result, limits::ResultSize};
+use liveshard_model::{ClusterVersion, Error, NodeId, Result, limits::ResultSize};
 use liveshard_routing::register_handler;
 use liveshard_runtime::{
     RequestScope, Runtime, Stage,
@@ -31,8 +31,8 @@ use tokio::time::Instant;
 use crate::{
     operations::ReadOperation,
     serving::{
-        LoadedViews, ReadRefusal, ReadServer, ReadShards, join_view_load, read_local_shards,
-        run_operation,
+        LoadedViews, ReadRefusal, ReadServer, ReadShards, TimedOutput, join_view_load,
+        read_local_shards, run_operation,
     },
 };
 
@@ -75,8 +75,16 @@ impl<O: ReadOperation, const IS_BULK: bool> Rpc for ReadPart<O, IS_BULK> {
     } else {
         O::CLASS
     };
-    /// `None` if the output was sent in chunks.
-    type Response = Result<Option<O::Output>, ReadRefusal>;
+    type Response = PartResponse<O::Output>;
+}
+
+/// An output is `None` if it was sent in chunks. The first two variants encode like a `Result`.
+#[derive(Serialize, Deserialize)]
+enum PartResponse<T> {
+    Output(Option<T>),
+    Refusal(ReadRefusal),
+    /// Replaces `Output` from cluster version 5 on.
+    TimedOutput(TimedOutput<Option<T>>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,14 +169,14 @@ impl RemotePart {
         node_id: NodeId,
         request: ReadShards<O>,
         frame_budget: Option<FrameBudget>,
-    ) -> Result<O::Output, ReadRefusal> {
+    ) -> Result<TimedOutput<O::Output>, ReadRefusal> {
         // A hedge, or the failure of another part, cancels this call.
         scopeguard::defer! { self.release_reservation(); }
         let result = self
             .call_node(remote_parts, node_id, request, frame_budget)
             .await;
         let size = ResultSize::default();
-        if let Ok(output) = &result {
+        if let Ok((output, _)) = &result {
             O::measure_output(output, &size)?;
         }
         let output_bytes = size.get_memory_bytes();
@@ -191,7 +199,7 @@ impl RemotePart {
         node_id: NodeId,
         request: ReadShards<O>,
         frame_budget: Option<FrameBudget>,
-    ) -> Result<O::Output, ReadRefusal> {
+    ) -> Result<TimedOutput<O::Output>, ReadRefusal> {
         let RemoteParts {
             transport,
             next_part_id,
@@ -216,11 +224,17 @@ impl RemotePart {
                 None => transport.call(node_id, &part).await,
             }
         };
-        if let Some(output) = response?? {
-            return Ok(output);
+        let (output, barrier_duration) = match response? {
+            PartResponse::Output(output) => (output, Duration::ZERO),
+            PartResponse::Refusal(refusal) => return Err(refusal),
+            PartResponse::TimedOutput(output) => output,
+        };
+        if let Some(output) = output {
+            return Ok((output, barrier_duration));
         }
         let encoded_output = std::mem::take(&mut *self.encoded_output.lock());
-        Ok(postcard::from_bytes(&encoded_output).map_err(RpcError::from)?)
+        let output = postcard::from_bytes(&encoded_output).map_err(RpcError::from)?;
+        Ok((output, barrier_duration))
     }
 
     async fn apply_update(&self, update: PartUpdate) -> Result<()> {
@@ -291,12 +305,22 @@ pub(crate) fn register_part_handler<O: ReadOperation>(
         let views = (!part.is_expensive).then(|| join_view_load(&server, &part.request));
         let arrival_time = Instant::now();
         async move {
-            let views = OptionFuture::from(views).await.transpose()?;
+            let views = match OptionFuture::from(views).await.transpose() {
+                Ok(views) => views,
+                Err(refusal) => return PartResponse::Refusal(refusal),
+            };
             let coordinator = Arc::new(coordinator);
             let result = coordinator.clone().serve_part(part, views).await;
-            (coordinator.server.runtime.get_stage_timings())
+            let runtime = &coordinator.server.runtime;
+            (runtime.get_stage_timings())
                 .record_duration(Stage::PartService, arrival_time.elapsed());
-            result
+            match result {
+                Ok((output, _)) if runtime.get_cluster_version() < ClusterVersion::V5 => {
+                    PartResponse::Output(output)
+                }
+                Ok(output) => PartResponse::TimedOutput(output),
+                Err(refusal) => PartResponse::Refusal(refusal),
+            }
         }
     });
 }
@@ -315,7 +339,7 @@ impl Coordinator {
         self: Arc<Self>,
         part: ReadPart<O, false>,
         views: Option<LoadedViews>,
-    ) -> Result<Option<O::Output>, ReadRefusal> {
+    ) -> Result<TimedOutput<Option<O::Output>>, ReadRefusal> {
         let coordinator = self.clone();
         let scope = RequestScope::with_admission(
             &self.server.runtime,
@@ -338,20 +362,20 @@ impl Coordinator {
         part: ReadPart<O, false>,
         views: Option<LoadedViews>,
         scope: Arc<RequestScope>,
-    ) -> Result<Option<O::Output>, ReadRefusal> {
+    ) -> Result<TimedOutput<Option<O::Output>>, ReadRefusal> {
         if part.is_expensive {
             let byte_count = measure_encoding(&part.request)?;
             let filter_bytes = MAX_DECODED_FILTER_BYTES.min(DECODED_FILTER_FACTOR * byte_count);
             reserve_memory(2 * byte_count + filter_bytes).await?;
         }
-        let output = match views {
+        let (output, barrier_duration) = match views {
             Some(views) => run_operation(&self.server, &part.request, views).await?,
             // Boxed, so that this rare path does not enlarge the future of every read.
             None => Box::pin(read_local_shards(&self.server, &part.request)).await?,
         };
         let client_count = part.request.operation.count_clients();
         if scope.get_reserved_bytes() <= MAX_RESPONSE_BYTES.min(CHUNK_BYTES * client_count) {
-            return Ok(Some(output));
+            return Ok((Some(output), barrier_duration));
         }
         let byte_count = measure_encoding(&output)?;
         reserve_memory(byte_count).await?;
@@ -363,7 +387,7 @@ impl Coordinator {
             self.send_update::<true>(PartUpdate::Chunk(encoded_output.slice_ref(chunk)))
                 .await?;
         }
-        Ok(None)
+        Ok((None, barrier_duration))
     }
 
     async fn reserve_memory(self: Arc<Self>, byte_count: usize) -> Result<()> {

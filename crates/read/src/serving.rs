@@ -169,12 +169,16 @@ pub(crate) struct LoadedViews {
     views: GroupedViews,
     /// The views do not serve a request that was resolved with an older map.
     minimum_version: MapVersion,
+    barrier_duration: Duration,
 }
+
+/// An output, and how long its part waited for the read barrier.
+pub(crate) type TimedOutput<T> = (T, Duration);
 
 pub(crate) async fn read_local_shards<O: ReadOperation>(
     server: &ReadServer,
     request: &ReadShards<O>,
-) -> Result<O::Output, ReadRefusal> {
+) -> Result<TimedOutput<O::Output>, ReadRefusal> {
     let views = load_views(server, create_load_key(server, request)).await?;
     run_operation(server, request, views).await
 }
@@ -202,10 +206,12 @@ pub(crate) fn join_view_load<O: ReadOperation>(
 
 async fn load_views(server: &ReadServer, key: LoadKey) -> Result<LoadedViews, ReadRefusal> {
     let replicas = find_replicas(server, &key)?;
+    let start_time = Instant::now();
     if key.has_barrier {
         let _timer = server.runtime.start_stage(Stage::ReadBarrier);
         pass_read_barrier(server, &key.shard_ids, &replicas).await?;
     }
+    let barrier_duration = start_time.elapsed();
     if !is_request_expensive() {
         let _timer = server.runtime.start_stage(Stage::ReadQueue);
         server.read_queue.yield_to_executor(&server.runtime).await;
@@ -234,6 +240,7 @@ async fn load_views(server: &ReadServer, key: LoadKey) -> Result<LoadedViews, Re
     Ok(LoadedViews {
         views,
         minimum_version,
+        barrier_duration,
     })
 }
 
@@ -243,8 +250,9 @@ pub(crate) async fn run_operation<O: ReadOperation>(
     LoadedViews {
         views,
         minimum_version,
+        barrier_duration,
     }: LoadedViews,
-) -> Result<O::Output, ReadRefusal> {
+) -> Result<TimedOutput<O::Output>, ReadRefusal> {
     if request.map_version < minimum_version {
         return Err(ReadRefusal::StaleMap { minimum_version });
     }
@@ -256,10 +264,8 @@ pub(crate) async fn run_operation<O: ReadOperation>(
     let stage =
         (request.operation.get_pinned_node()).map_or(Stage::FirstRead, |_| Stage::LaterRead);
     let _timer = server.runtime.start_stage(stage);
-    Ok(request
-        .operation
-        .read_views(&server.runtime, &views)
-        .await?)
+    let output = request.operation.read_views(&server.runtime, &views);
+    Ok((output.await?, barrier_duration))
 }
 
 async fn pass_read_barrier(

@@ -3,18 +3,17 @@
 
 mod cover_plan;
 mod cover_plans;
-mod kept_covers;
 mod local_data;
 mod map_confirmation;
 mod map_reads;
 mod name_resolution;
+mod part_costs;
 mod peer_calls;
 mod read_router;
+mod replica_choice;
 mod replica_lags;
-mod replica_weights;
 mod resolved_collection;
 mod retry;
-mod round_trip_weights;
 
 pub use cover_plan::Assignment;
 pub use local_data::{get_codebook, get_local_replica, may_be_replaced};

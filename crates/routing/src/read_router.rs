@@ -11,18 +11,20 @@ use tokio::time::Instant;
 use crate::{
     Assignment,
     cover_plans::CoverPlans,
-    kept_covers::KeptCovers,
+    part_costs::PartCosts,
+    replica_choice::{Candidate, Policy, choose_replica},
     replica_lags::omit_lagging_replicas,
-    replica_weights::{MIN_SHARE, choose_candidate, draw_index},
-    round_trip_weights::RoundTripWeights,
 };
 
 /// From this many nodes per read, messages and the slowest node matter more than scan time.
 const WIDE_READ_NODE_COUNT: usize = 8;
-/// A node that failed a read or lost to a hedge is the last choice for this many hedge delays.
+/// A node that failed a read or lost to a hedge is penalized for this many hedge delays.
 const PENALTY_FACTOR: u32 = 4;
 const MIN_PENALTY_DURATION: Duration = Duration::from_millis(20);
 const MAX_PENALTY_DURATION: Duration = Duration::from_millis(250);
+/// These raise the cost of a penalized node, so that only a far slower one remains a worse choice.
+const PENALTY_COST_FACTOR: u32 = 3;
+const PENALTY_COST: Duration = Duration::from_millis(5);
 /// The flush interval as a multiple of the mean latency, so that frames grow as a cluster saturates.
 /// The latency includes the wait for a flush and the scans of a frame, which both grow with the
 /// interval. From a factor of about 1, it diverges.
@@ -33,35 +35,20 @@ const FILL_INTERVAL_PER_READ: Duration = Duration::from_millis(1);
 const MAX_FILL_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(25);
-/// A local read needs no round trip, so it is chosen unless it has this many more pending reads.
-const REMOTE_COST: u32 = 8;
-/// A node without a share already gets its part of the reads through earlier shards.
-const SURPLUS_COST: u32 = 4;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
 /// The hedge delay as a multiple of the mean latency.
 const HEDGE_DELAY_FACTOR: u32 = 4;
+/// A hedge needs its call, and a barrier that takes about as long on a slow node.
+const HEDGE_COST_FACTOR: u32 = 2;
 const LATENCY_WINDOW_READ_COUNT: u32 = 256;
 /// Each completed read earns one token, so hedges add at most 5% to the load.
 const HEDGE_COST_TOKENS: u32 = 20;
 /// The token bucket's size in hedges. An unreachable rack needs more in a larger cluster.
 const MIN_HEDGE_BURST: u32 = 64;
 const HEDGE_BURST_PER_PEER: u32 = 12;
-/// Early hedges add at most 10% to the load, and only while the coordinator has CPU time to spare.
-const EARLY_HEDGE_TOKENS_PER_READ: u32 = 2;
-const MAX_EARLY_HEDGE_TOKENS: u32 = MIN_HEDGE_BURST * HEDGE_COST_TOKENS;
-const MAX_EARLY_HEDGE_CPU_PERMILLE: u16 = 200;
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
 /// The stall delay as a multiple of the hedge delay, and its growth per slow node.
 const STALL_DELAY_FACTOR: u32 = 8;
-
-/// How a read chooses among the replicas of a shard.
-#[derive(Clone, Copy)]
-enum Policy {
-    LeastPending,
-    /// By weights that include the pending reads, since no gauge shows a wait for a disk.
-    Random,
-    Kept,
-}
 
 pub struct ReadRouter {
     transport: Transport,
@@ -73,12 +60,11 @@ pub struct ReadRouter {
 struct RouterState {
     /// A node without pending reads or a penalty has no entry.
     loads: BTreeMap<NodeId, NodeLoad>,
-    covers: KeptCovers,
+    costs: PartCosts,
     /// A Weyl sequence: a plain counter would correlate with the number of choices per read.
     rotation: u32,
     mean_latency: Duration,
     hedge_tokens: u32,
-    early_hedge_tokens: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,6 +77,23 @@ impl NodeLoad {
     fn is_penalized(self) -> bool {
         self.penalty_end_time
             .is_some_and(|end_time| Instant::now() < end_time)
+    }
+}
+
+impl RouterState {
+    fn create_candidate(&self, node_id: NodeId, status: &PeerStatus, share: f64) -> Candidate {
+        let load = self.loads.get(&node_id).copied().unwrap_or_default();
+        let cost =
+            (self.costs).estimate_cost(node_id, status.recent_round_trip_times, Instant::now());
+        Candidate {
+            node_id,
+            share,
+            cost: match load.is_penalized() {
+                true => cost * PENALTY_COST_FACTOR + PENALTY_COST,
+                false => cost,
+            },
+            pending_read_count: load.pending_read_count,
+        }
     }
 }
 
@@ -154,9 +157,6 @@ impl ReadRouter {
             Policy::Kept => self.transport.get_node_id().0 as u32,
             _ => self.state.lock().rotation,
         };
-        if is_wide {
-            self.state.lock().covers.refresh_snapshot(Instant::now());
-        }
         let is_excluded = &is_excluded;
         let list_usable_nodes = |shard_id: ShardId| {
             let replicas = (collection.shards[shard_id.0 as usize].replicas.iter())
@@ -179,52 +179,39 @@ impl ReadRouter {
             .map(|(node_id, share)| (node_id, self.transport.get_peer_status(node_id), share))
             .filter(|(_, status, _)| !status.is_down)
             .collect();
-        let state = &mut *self.state.lock();
-        state.rotation = state.rotation.wrapping_add(0x9e37_79b9);
-        let get_load = |node_id| state.loads.get(&node_id).copied().unwrap_or_default();
         // A node that has just started needs a second to find that an unreachable peer is down.
-        let is_preferred = |&(node_id, status, _): &(NodeId, PeerStatus, f64)| {
-            status.is_responsive() && !get_load(node_id).is_penalized()
-        };
-        if nodes.iter().any(is_preferred) {
-            nodes.retain(is_preferred);
+        if nodes.iter().any(|(_, status, _)| status.is_responsive()) {
+            nodes.retain(|(_, status, _)| status.is_responsive());
         }
-        if !matches!(policy, Policy::LeastPending) {
-            let weights = RoundTripWeights::from_statuses(nodes.iter().map(|node| &node.1));
-            for (_, status, share) in &mut nodes {
-                *share *= weights.compute_weight(status);
-            }
-        }
-        let own_id = self.transport.get_node_id();
+        let mut state = self.state.lock();
+        state.rotation = state.rotation.wrapping_add(0x9e37_79b9);
+        let candidates = (nodes.iter())
+            .map(|(node_id, status, share)| state.create_candidate(*node_id, status, *share))
+            .collect();
         let sample = f64::from(state.rotation) / 2_f64.powi(32);
-        match policy {
-            Policy::Kept => {
-                let nodes = nodes.iter();
-                let nodes =
-                    nodes.map(|&(id, status, share)| (id, status.gauges.cpu_permille, share));
-                state.covers.choose_node(own_id, nodes)
-            }
-            Policy::Random => {
-                let candidates = Vec::from_iter(nodes.iter().map(|&(node_id, status, share)| {
-                    let mut signals =
-                        (state.covers).get_signals(node_id, status.gauges.cpu_permille, share);
-                    signals.pending_read_count = get_load(node_id).pending_read_count;
-                    signals
-                }));
-                choose_candidate(&candidates, sample).map(|index| nodes[index].0)
-            }
-            Policy::LeastPending => {
-                let shares = nodes.iter().map(|node| node.2.max(MIN_SHARE));
-                let first_index = draw_index(shares, sample)?;
-                nodes.rotate_left(first_index);
-                let node = nodes.into_iter().min_by_key(|&(node_id, _, share)| {
-                    get_load(node_id).pending_read_count
-                        + u32::from(node_id != own_id) * REMOTE_COST
-                        + u32::from(share == 0.0) * SURPLUS_COST
+        drop(state);
+        choose_replica(candidates, policy, self.transport.get_node_id(), sample)
+    }
+
+    /// Returns how long the other replicas would need for `assignment`. An earlier hedge would only
+    /// load a slow node, on whose barrier answers the first attempt may depend.
+    pub fn estimate_hedge_duration(
+        &self,
+        collection: &Collection,
+        assignment: &Assignment,
+    ) -> Duration {
+        let shard_costs = assignment.shard_ids.iter().filter_map(|shard_id| {
+            let costs = (collection.shards[shard_id.0 as usize].replicas.iter())
+                .filter(|replica| replica.node_id != assignment.node_id)
+                .filter_map(|replica| {
+                    let status = self.transport.get_peer_status(replica.node_id);
+                    let (costs, times) = (&self.state.lock().costs, status.recent_round_trip_times);
+                    (!status.is_down)
+                        .then(|| costs.estimate_cost(replica.node_id, times, Instant::now()))
                 });
-                node.map(|(node_id, ..)| node_id)
-            }
-        }
+            costs.min()
+        });
+        shard_costs.max().unwrap_or_default() * HEDGE_COST_FACTOR
     }
 
     /// Counts a read toward the load of `node_id` until the result is dropped.
@@ -246,24 +233,21 @@ impl ReadRouter {
             .clamp(MIN_PENALTY_DURATION, MAX_PENALTY_DURATION);
         let mut state = self.state.lock();
         state.loads.entry(node_id).or_default().penalty_end_time = Some(Instant::now() + duration);
-        state.covers.record_latency_ratio(node_id, f64::INFINITY);
+        state.costs.record_failure(node_id, Instant::now());
     }
 
-    /// Records that `node_id` has lost to an early hedge. One such loss is no reason for a penalty.
-    pub fn record_late_part(&self, node_id: NodeId) {
-        (self.state.lock().covers).record_latency_ratio(node_id, f64::INFINITY);
-    }
-
-    /// Records a successful attempt of a hedged operation.
-    pub fn record_latency(&self, node_id: NodeId, latency: Duration) {
+    /// Records a successful attempt of a hedged operation. `latency` includes `barrier_duration`.
+    pub fn record_latency(&self, node_id: NodeId, latency: Duration, barrier_duration: Duration) {
         self.add_hedge_token();
+        let times = self
+            .transport
+            .get_peer_status(node_id)
+            .recent_round_trip_times;
         let mut state = self.state.lock();
         state.mean_latency = (state.mean_latency * (LATENCY_WINDOW_READ_COUNT - 1) + latency)
             / LATENCY_WINDOW_READ_COUNT;
-        if !state.mean_latency.is_zero() {
-            let ratio = latency.div_duration_f64(state.mean_latency);
-            state.covers.record_latency_ratio(node_id, ratio);
-        }
+        let duration = latency.saturating_sub(barrier_duration);
+        (state.costs).record_part(node_id, duration, times, Instant::now());
     }
 
     /// Records a completed call that could have been hedged.
@@ -272,16 +256,6 @@ impl ReadRouter {
             MIN_HEDGE_BURST.max(HEDGE_BURST_PER_PEER * self.transport.get_peer_count() as u32);
         let state = &mut *self.state.lock();
         state.hedge_tokens = (max_hedge_count * HEDGE_COST_TOKENS).min(state.hedge_tokens + 1);
-        state.early_hedge_tokens =
-            MAX_EARLY_HEDGE_TOKENS.min(state.early_hedge_tokens + EARLY_HEDGE_TOKENS_PER_READ);
-    }
-
-    /// Returns whether one more early hedge is allowed. These have a budget of their own, so that
-    /// they leave the other one for failures.
-    pub fn try_spend_early_hedge_tokens(&self) -> bool {
-        let own_status = self.transport.get_peer_status(self.transport.get_node_id());
-        own_status.gauges.cpu_permille < MAX_EARLY_HEDGE_CPU_PERMILLE
-            && try_spend_tokens(&mut self.state.lock().early_hedge_tokens)
     }
 
     pub fn get_hedge_delay(&self) -> Duration {
@@ -298,13 +272,10 @@ impl ReadRouter {
 
     /// Returns whether the budget allows one more hedge.
     pub fn try_spend_hedge_tokens(&self) -> bool {
-        try_spend_tokens(&mut self.state.lock().hedge_tokens)
+        let tokens = &mut self.state.lock().hedge_tokens;
+        let remaining_tokens = tokens.checked_sub(HEDGE_COST_TOKENS);
+        remaining_tokens.map(|count| *tokens = count).is_some()
     }
-}
-
-fn try_spend_tokens(tokens: &mut u32) -> bool {
-    let remaining_tokens = tokens.checked_sub(HEDGE_COST_TOKENS);
-    remaining_tokens.map(|count| *tokens = count).is_some()
 }
 
 pub struct PendingRead<'a> {

@@ -43,8 +43,8 @@ const CONNECT_STEP_COUNT: u32 = 20;
 pub struct Gauges {
     /// The version of the node's published shard map.
     pub map_version: MapVersion,
-    /// The recent CPU utilization of the node's process.
-    pub cpu_permille: u16,
+    /// Keeps the released encoding. Releases before 0.5.0 report their CPU utilization here.
+    cpu_permille: u16,
     pub disk_stall: DiskStall,
 }
 

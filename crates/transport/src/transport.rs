@@ -485,10 +485,6 @@ impl Transport {
         *self.0.lineage.lock() = lineage;
     }
 
-    pub fn set_cpu_permille(&self, cpu_permille: u16) {
-        self.0.gauges.lock().cpu_permille = cpu_permille;
-    }
-
     pub fn set_disk_stall(&self, disk_stall: DiskStall) {
         self.0.gauges.lock().disk_stall = disk_stall;
     }

@@ -20,7 +20,6 @@ async fn sleep_exponentially(simulation: &Simulation, mean_ms: f64) {
 
 /// Pauses `host` for `stolen_share` of the time. Never returns.
 async fn steal_time(simulation: &Simulation, host: &Host, stolen_share: f64) {
-    host.get_node().report_cpu_utilization(stolen_share as f32);
     loop {
         sleep_exponentially(simulation, MEAN_PAUSE_MS * (1.0 / stolen_share - 1.0)).await;
         host.machine.pause_process();
@@ -97,11 +96,6 @@ async fn start_cluster(simulation: &Simulation) -> (Workload, Vec<Host>) {
     (workload, cluster.list_hosts())
 }
 
-async fn report_cpu_utilization(hosts: &[Host], utilization: f32) {
-    (hosts.iter()).for_each(|host| host.get_node().report_cpu_utilization(utilization));
-    sleep(WARMUP_DURATION).await;
-}
-
 /// The pause keeps the rate below that at which a node delegates.
 async fn time_search(workload: &Workload, host: &Host) -> Duration {
     sleep(Duration::from_millis(100)).await;
@@ -115,56 +109,51 @@ fn machine_with_long_round_trips_gets_parts_only_once_the_others_are_busy() {
     run_simulation(1, async |simulation| {
         let (workload, hosts) = start_cluster(&simulation).await;
         let (slow_host, other_hosts) = hosts.split_last().unwrap();
+        let network = simulation.get_network();
         for host in other_hosts {
-            (simulation.get_network()).set_link_latency_ms(
-                &slow_host.machine,
-                &host.machine,
-                15..=15,
-            );
+            network.set_link_latency_ms(&slow_host.machine, &host.machine, 15..=15);
         }
-        for (utilization, expects_parts) in [(0.1, false), (0.8, true)] {
-            report_cpu_utilization(&hosts, utilization).await;
-            let parts = slow_host
-                .machine
-                .get_failpoints()
-                .count_hits(PART_FAILPOINT);
-            for host in other_hosts {
+        sleep(2 * WARMUP_DURATION).await;
+        let parts = (slow_host.machine.get_failpoints()).count_hits(PART_FAILPOINT);
+        for host in other_hosts {
+            time_search(&workload, host).await;
+        }
+        assert_eq!(parts.get_hit_count(), 0);
+
+        // The parts wait for up to 90 ms, and the heartbeats do not.
+        let delay_parts = join_all(other_hosts.iter().map(async |host| {
+            loop {
+                let _hold = host.machine.get_failpoints().hold_failpoint(PART_FAILPOINT);
+                sleep(Duration::from_millis(90)).await;
+            }
+        }));
+        let searches = join_all(other_hosts.iter().map(async |host| {
+            for _ in 0..40 {
                 time_search(&workload, host).await;
             }
-            assert_eq!(
-                parts.get_hit_count() > 0,
-                expects_parts,
-                "at a utilization of {utilization}"
-            );
-        }
+        }));
+        tokio::select! { biased; _ = searches => {}, _ = delay_parts => {} }
+        assert!(parts.get_hit_count() > 0);
     });
 }
 
 #[test]
-fn last_part_of_a_search_is_hedged_early_unless_its_coordinator_is_busy() {
-    for (utilization, expected_ratios) in [(0.1, 2.0..3.5), (0.8, 4.0..7.0)] {
-        run_simulation(1, async |simulation| {
-            let (workload, hosts) = start_cluster(&simulation).await;
-            report_cpu_utilization(&hosts, utilization).await;
-            for _ in 0..100 {
-                time_search(&workload, &hosts[0]).await;
-            }
-            let failpoints =
-                Vec::from_iter(hosts[1..].iter().map(|host| host.machine.get_failpoints()));
-            let counters =
-                Vec::from_iter(failpoints.iter().map(|set| set.count_hits(PART_FAILPOINT)));
-            let normal_latency = time_search(&workload, &hosts[0]).await;
-            let index = counters
-                .into_iter()
-                .position(|counter| counter.get_hit_count() > 0);
+fn stalled_part_is_hedged_after_a_few_normal_latencies() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_cluster(&simulation).await;
+        sleep(WARMUP_DURATION).await;
+        for _ in 0..100 {
+            time_search(&workload, &hosts[0]).await;
+        }
+        let failpoints =
+            Vec::from_iter(hosts[1..].iter().map(|host| host.machine.get_failpoints()));
+        let counters = Vec::from_iter(failpoints.iter().map(|set| set.count_hits(PART_FAILPOINT)));
+        let normal_latency = time_search(&workload, &hosts[0]).await;
+        let index = (counters.into_iter()).position(|counter| counter.get_hit_count() > 0);
 
-            let hold = failpoints[index.unwrap()].hold_failpoint(PART_FAILPOINT);
-            let ratio = (time_search(&workload, &hosts[0]).await).div_duration_f64(normal_latency);
-            assert_eq!(hold.get_hit_count(), 1);
-            assert!(
-                expected_ratios.contains(&ratio),
-                "{ratio} at a utilization of {utilization}"
-            );
-        });
-    }
+        let hold = failpoints[index.unwrap()].hold_failpoint(PART_FAILPOINT);
+        let ratio = (time_search(&workload, &hosts[0]).await).div_duration_f64(normal_latency);
+        assert_eq!(hold.get_hit_count(), 1);
+        assert!((4.0..7.0).contains(&ratio), "{ratio}");
+    });
 }

@@ -12,17 +12,26 @@ use tokio::time::{Instant, sleep};
 const NAME: &str = "products";
 const ONE_SECOND: Duration = Duration::from_secs(1);
 
-/// Returns the hosts of the only shard, its leader first, and then the other hosts.
 async fn start_shard(
     simulation: &Simulation,
     host_count: usize,
+    rebuild_delay: Duration,
+) -> (TestCluster, Workload, Vec<Host>) {
+    start_shards(simulation, host_count, 1, rebuild_delay).await
+}
+
+/// Returns the hosts of the first shard, its leader first, and then the other hosts.
+async fn start_shards(
+    simulation: &Simulation,
+    host_count: usize,
+    shard_count: u32,
     rebuild_delay: Duration,
 ) -> (TestCluster, Workload, Vec<Host>) {
     let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
         options.cluster.policy.rebuild_delay = rebuild_delay;
     })
     .await;
-    let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+    let workload = Workload::create_collection(&cluster, NAME, shard_count, 3).await;
     workload.load_static_points(20).await;
     let mut hosts = cluster.list_first_shard_hosts(NAME);
     let mut other_hosts = cluster.list_hosts();
@@ -185,4 +194,27 @@ fn leader_stays_if_the_other_voters_are_slow_too() {
         send_requests(&workload, &hosts, 10 * ONE_SECOND).await;
         assert_eq!(get_term(&cluster, &hosts[0]), term);
     });
+}
+
+/// The healthy replica's barriers wait for the slow one, so its calls take as long.
+#[test]
+fn slow_survivor_gets_few_scans_whichever_replica_leads() {
+    for (host_count, shard_count) in [(6, 1), (24, 8)] {
+        for slow_index in [0, 1] {
+            run_simulation(0, async |simulation| {
+                let (cluster, workload, hosts) =
+                    start_shards(&simulation, host_count, shard_count, 100 * REBUILD_DELAY).await;
+                let slow_host = &hosts[slow_index];
+                set_latency_ms(&cluster, slow_host, 30);
+                hosts[2].machine.kill_process();
+                send_requests(&workload, &hosts[3..], 5 * ONE_SECOND).await;
+                let [slow_scans, healthy_scans] = [slow_host, &hosts[1 - slow_index]]
+                    .map(|host| host.machine.get_failpoints().count_hits("node.read_views"));
+                send_requests(&workload, &hosts[3..], 10 * ONE_SECOND).await;
+                let counts = [slow_scans, healthy_scans].map(|scans| scans.get_hit_count());
+                assert!(20 * counts[0] < counts[1], "{counts:?}");
+                workload.check_history();
+            });
+        }
+    }
 }
