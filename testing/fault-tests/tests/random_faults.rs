@@ -71,6 +71,13 @@ fn training_load_completes_after_a_flood_has_filled_the_memory() {
 }
 
 #[test]
+fn guarantees_hold_beside_a_starved_node() {
+    for seed in 2_000_000..2_000_000 + SEEDS_PER_TEST {
+        run_random_faults(seed);
+    }
+}
+
+#[test]
 fn restores_to_a_time_have_exactly_the_earlier_writes() {
     for seed in 1_000_000..1_000_007 {
         run_random_faults(seed);

@@ -17,6 +17,7 @@ mod restore_writes;
 mod snapshots;
 mod splits;
 mod stalls;
+mod starvation;
 mod supervisor;
 mod time_restores;
 mod unmounted_disks;
@@ -50,6 +51,7 @@ const FIRST_VECTOR_CHECK_SEED: u64 = 2000;
 const FIRST_FLOOD_SEED: u64 = 3000;
 const FIRST_SPLIT_SEED: u64 = 100_000;
 const FIRST_TIME_RESTORE_SEED: u64 = 1_000_000;
+const FIRST_STARVATION_SEED: u64 = 2_000_000;
 /// The steps of a transfer that can take minutes.
 const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
     "transfer.create_checkpoint",
@@ -96,6 +98,7 @@ struct Scenario {
     floods_writes: bool,
     splits_shards: bool,
     restores_to_time: bool,
+    starves_host: bool,
 }
 
 impl Scenario {
@@ -125,7 +128,10 @@ impl Scenario {
             floods_writes: seed >= FIRST_FLOOD_SEED && seed % 5 == 4,
             splits_shards: seed >= FIRST_SPLIT_SEED
                 && (seed < FIRST_TIME_RESTORE_SEED || seed.is_multiple_of(3)),
-            restores_to_time: seed >= FIRST_TIME_RESTORE_SEED,
+            // Clocks do not jump in these runs.
+            restores_to_time: seed >= FIRST_TIME_RESTORE_SEED
+                && (seed < FIRST_STARVATION_SEED || seed.is_multiple_of(7)),
+            starves_host: seed >= FIRST_STARVATION_SEED,
         }
     }
 }
@@ -278,7 +284,10 @@ impl Run {
             }
         };
         tokio::join!(
-            join_all((0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())),
+            futures::future::join(
+                join_all((0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())),
+                self.starve_host(),
+            ),
             futures::future::join(self.send_operator_requests(), self.split_shards()),
             self.check_alias_swaps(),
             self.check_recreated_collection(),
