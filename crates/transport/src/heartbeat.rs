@@ -32,9 +32,12 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(600);
 /// does not make the peers look silent.
 const TIMEOUT_STEP: Duration = Duration::from_millis(50);
 const SILENCE_STEP_COUNT: u32 = 6;
-/// After these further steps, the connections close. TCP's own retransmissions would find a restored
-/// link later than new connections do.
-const SUSPICION_STEP_COUNT: u32 = 28;
+/// The timeout grows by this many of the peer's recent round trips, up to `CONNECT_STEP_COUNT`. A
+/// starved node would otherwise abandon and repeat all its calls, which lengthens its packet queue.
+const SILENCE_ROUND_TRIP_COUNT: u32 = 4;
+/// After this many steps in total, the connections close, and groups stop waiting for the peer. That
+/// precedes the end of the window in which a node must hear a majority (G7).
+const DISCONNECT_STEP_COUNT: u32 = 34;
 /// The first heartbeat on a connection also waits for two handshakes.
 const CONNECT_STEP_COUNT: u32 = 20;
 
@@ -190,13 +193,18 @@ async fn exchange_heartbeat(
     if !status.is_reachable {
         return wait_in_steps(call, CONNECT_STEP_COUNT).await?.ok();
     }
-    match wait_in_steps(call.as_mut(), SILENCE_STEP_COUNT).await {
+    let allowance = status.recent_round_trip_times.peak * SILENCE_ROUND_TRIP_COUNT;
+    let step_count = CONNECT_STEP_COUNT
+        .min(SILENCE_STEP_COUNT + allowance.div_duration_f32(TIMEOUT_STEP) as u32);
+    match wait_in_steps(call.as_mut(), step_count).await {
         Some(response) => response.ok(),
         // A silent relay is left at once, because the direct link may work.
         None if status.relay_id.is_some() => None,
         None => {
             peer.mark_suspect(shared);
-            wait_in_steps(call, SUSPICION_STEP_COUNT).await?.ok()
+            wait_in_steps(call, DISCONNECT_STEP_COUNT - step_count)
+                .await?
+                .ok()
         }
     }
 }

@@ -270,6 +270,24 @@ fn suspect_peer_receives_messages_and_cancellations() {
 }
 
 #[test]
+fn peer_whose_round_trips_grow_gradually_fails_no_call() {
+    run_with_endpoints(async |simulation, caller, _callee| {
+        let call = caller.transport.call(CALLEE_ID, &Sleep(Duration::MAX));
+        let raise_latency = async {
+            for latency_ms in [20, 60, 120, 250] {
+                (simulation.get_network()).set_latency_ms(latency_ms..=latency_ms);
+                sleep(ONE_SECOND).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = call => panic!("the call ended with {result:?}"),
+            () = raise_latency => {}
+        }
+    });
+}
+
+#[test]
 fn connection_reset_advances_the_generation_without_a_failure() {
     run_with_endpoints(async |simulation, caller, callee| {
         let generation = caller
