@@ -2,8 +2,8 @@
 //!
 //! Clients spread their searches over all nodes, so frames shrink as a cluster grows. A node with a
 //! low search rate therefore forwards each page to a delegate, which coordinates it like one of its
-//! own. A delegate covers all shards after the search has reached it (G2, G9). See
-//! `journal/decisions/search-delegation.md`.
+//! own. A slow node forwards its pages at any rate. A delegate covers all shards after the search has
+//! reached it (G2, G9). See `journal/decisions/search-delegation.md`.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -38,6 +38,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
 const TIMEOUT_FACTOR: u32 = 4;
 /// Longer than a failover, which delays the searches of all coordinators alike.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// A node compares itself with this many others per search, to find out whether it is slow.
+const COMPARED_NODE_COUNT: usize = 4;
 
 type Rankings = Vec<Vec<ScoredRecord>>;
 
@@ -122,7 +124,7 @@ fn choose_delegates(
     let reader = &executor.reader;
     let (map, own_id) = (reader.cluster.load_map(), reader.transport.get_node_id());
     let mut history = executor.search_history.lock();
-    let load = history.record_arrival(Instant::now())?;
+    let load = history.record_arrival(Instant::now());
     let topology = Topology {
         node_count: map.nodes.len(),
         own_index: map.nodes.keys().position(|&node_id| node_id == own_id)?,
@@ -135,7 +137,16 @@ fn choose_delegates(
             && reader.transport.get_peer_status(node_id).is_responsive()
             && !reader.transport.is_clearly_slower(node_id, own_id)
     };
-    let mut node_ids = (topology.iterate_delegate_indexes(load, reader.runtime.get_unix_time()))
+    let unix_time = reader.runtime.get_unix_time();
+    let mut faster_ids = (map.nodes.keys().chain(map.nodes.keys()).copied())
+        .skip((topology.own_index + unix_time.as_secs() as usize) % topology.node_count)
+        .take(COMPARED_NODE_COUNT)
+        .filter(|&node_id| reader.transport.is_clearly_slower(own_id, node_id))
+        .filter(is_usable);
+    if let Some(node_ids) = faster_ids.next().zip(faster_ids.next()) {
+        return Some(node_ids);
+    }
+    let mut node_ids = (topology.iterate_delegate_indexes(load?, unix_time))
         .filter_map(|index| map.nodes.keys().nth(index).copied())
         .take_while(|&node_id| node_id != own_id)
         .filter(is_usable);

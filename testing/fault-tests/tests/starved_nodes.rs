@@ -218,3 +218,40 @@ fn slow_survivor_gets_few_scans_whichever_replica_leads() {
         }
     }
 }
+
+#[test]
+fn slow_node_delegates_its_wide_searches_and_is_no_delegate() {
+    run_simulation(0, async |simulation| {
+        let (cluster, workload, hosts) = start_shards(&simulation, 24, 8, REBUILD_DELAY).await;
+        set_latency_ms(&cluster, &hosts[0], 30);
+        sleep(10 * ONE_SECOND).await;
+        let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+        let counters = failpoints.map(|set| set.count_hits("node.delegated_search"));
+        let counters = Vec::from_iter(counters);
+        let count_searches = || {
+            counters
+                .iter()
+                .map(|hits| hits.get_hit_count())
+                .sum::<u64>()
+        };
+        send_requests(&workload, &hosts[1..], ONE_SECOND).await;
+        assert_eq!(count_searches(), 0);
+        for _ in 0..10 {
+            write_and_search(&workload, &hosts[0]).await;
+        }
+        assert_eq!(count_searches(), 10);
+
+        // At this rate all nodes delegate, for one rotation through the 24 nodes.
+        let clients = hosts[1..].iter().map(async |host| {
+            let end_time = Instant::now() + 12 * ONE_SECOND;
+            while Instant::now() < end_time {
+                let search = workload.search_neighbors(host, 10);
+                tokio::join!(search, sleep(ONE_SECOND / 25)).0.unwrap();
+            }
+        });
+        join_all(clients).await;
+        assert!(count_searches() > 1000, "{}", count_searches());
+        assert_eq!(counters[0].get_hit_count(), 0);
+        workload.check_history();
+    });
+}
