@@ -15,6 +15,7 @@ from .programs import run_program
 QUOTA_PERIOD_US = 100_000
 DEVICE_NAME = "starved"
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
+SENT_PACKETS_COLUMN = 10
 MAX_PACKET_BYTES = 65_535
 MAX_QUEUED_PACKET_COUNT = 1000
 
@@ -49,6 +50,12 @@ def forward_packets(descriptor: int, delay_seconds: float, packet_rate: int) -> 
                 queue.append((departure_time + delay_seconds, packet))
         while queue and queue[0][0] <= time.monotonic():
             os.write(descriptor, queue.popleft()[1])
+
+
+def count_throttled_packets() -> int:
+    """Returns how many packets have entered the queue of `throttle_packets`, or were dropped there."""
+    rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
+    return sum(int(row[SENT_PACKETS_COLUMN]) for row in rows if row[0] == f"{DEVICE_NAME}:")
 
 
 def throttle_packets(node: Node, added_round_trip_seconds: float, packet_rate: int) -> None:

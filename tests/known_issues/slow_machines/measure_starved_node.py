@@ -27,6 +27,7 @@ from typing import Any
 
 from harness import Cluster, CpuQuota, JsonValue, Node, split_network, throttle_packets
 from harness.scenario import enter_namespaces
+from harness.starvation import count_throttled_packets
 
 NODE_COUNT, SHARD_COUNT = 24, 16
 WARMUP_SECONDS, FAULT_DELAY_SECONDS = 2, 1
@@ -157,6 +158,7 @@ def measure_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
     }
     for name, inject_fault in phases.items():
         before = {node: read_stage_totals(node) for node in nodes}
+        packet_count = count_throttled_packets()
         threading.Timer(WARMUP_SECONDS + FAULT_DELAY_SECONDS, inject_fault).start()
         rate_argument = f"--search-rate={arguments.search_rate}"
         with ThreadPoolExecutor() as executor:
@@ -165,6 +167,7 @@ def measure_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
             )
             change_seconds = measure_slowest_change(coordinators, starved_node, load)
         print(f"{name}:\n  {describe_latencies(load.result()['loads'][0], change_seconds)}")
+        print(f"  {count_throttled_packets() - packet_count} packets of the starved node")
         for replica_set in replica_sets:
             cells = (
                 f"{node.number:2}: {describe_stages(before[node], read_stage_totals(node))}"
