@@ -108,7 +108,7 @@ impl ReadBarrier {
 
     /// Reports that a request to `node_id`, or its response, may have been lost.
     pub fn handle_reconnection(&self, node_id: NodeId) {
-        let request = self.0.table.lock().abandon_request(node_id);
+        let request = self.0.table.lock().abandon_requests(node_id);
         if let Some(request) = request {
             self.send_request(request);
         }

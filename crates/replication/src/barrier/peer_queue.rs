@@ -1,14 +1,18 @@
 //! Batches the barrier queries of concurrent reads to one peer.
 //!
-//! One request is in flight, so the rate of requests falls as the peer becomes slower.
+//! Few requests are in flight, so their rate falls as the peer becomes slower.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
 use liveshard_model::NodeId;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{MIN_RETRY_DELAY, Query, Ticket};
 
+/// Queries wait for the previous response. Beside a slow peer that would add up to a round trip to
+/// each read, so they wait only for this fraction of its latency, and at least for the interval.
+const MAX_IN_FLIGHT_COUNT: u32 = 4;
+const MIN_PIPELINE_INTERVAL: Duration = Duration::from_millis(8);
 /// A request without a response counts as lost after this time, or after a reconnection.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A peer is silent if it has a request, and sends no response for this long plus
@@ -31,8 +35,8 @@ pub(super) struct PeerQueue {
     /// The ticket of the last request. It identifies the batch that is being queued.
     pub last_ticket: Ticket,
     pub latches: Vec<Latch>,
-    in_flight: Option<InFlightRequest>,
-    /// The send time of the first request since the last response.
+    in_flight: VecDeque<InFlightRequest>,
+    /// The send time of the oldest request that is not followed by an answered one.
     wait_start_time: Option<Instant>,
     /// Set by the first query after a response or after `take_response_timeout`.
     silence_start_time: Option<Instant>,
@@ -46,8 +50,8 @@ pub(super) struct OutgoingRequest {
     pub queries: Vec<Query>,
 }
 
-/// The request with `PeerQueue::last_ticket`.
 struct InFlightRequest {
+    ticket: Ticket,
     send_time: Instant,
     latches: Vec<Latch>,
 }
@@ -101,10 +105,15 @@ impl PeerQueue {
             return None;
         }
         self.silence_start_time.get_or_insert(now);
-        if (self.in_flight.as_ref()).is_some_and(|last| now < last.send_time + RESPONSE_TIMEOUT) {
+        (self.in_flight).pop_front_if(|request| now >= request.send_time + RESPONSE_TIMEOUT);
+        let interval = MIN_PIPELINE_INTERVAL.max(self.estimate_latency(now) / MAX_IN_FLIGHT_COUNT);
+        if self.in_flight.len() == MAX_IN_FLIGHT_COUNT as usize
+            || (self.in_flight.back()).is_some_and(|last| now < last.send_time + interval)
+        {
             return None;
         }
-        self.in_flight = Some(InFlightRequest {
+        self.in_flight.push_back(InFlightRequest {
+            ticket,
             send_time: now,
             latches: std::mem::take(&mut self.latches),
         });
@@ -118,24 +127,28 @@ impl PeerQueue {
         })
     }
 
-    /// Lets the next request be sent at once, because the last one may be lost.
-    pub fn abandon_request(&mut self) {
-        self.in_flight = None;
+    /// Lets the next request be sent at once, because the earlier ones may be lost.
+    pub fn abandon_requests(&mut self) {
+        self.in_flight.clear();
     }
 
-    /// Returns the latches of the request with `ticket`, unless it was abandoned.
+    /// Returns the latches of the request with `ticket` and of earlier, lost requests.
     pub fn take_latches(&mut self, ticket: Ticket, now: Instant) -> Vec<Latch> {
         self.silence_start_time = None;
-        if ticket != self.last_ticket {
-            return Vec::new();
+        let mut latches = Vec::new();
+        while let Some(mut request) = self
+            .in_flight
+            .pop_front_if(|request| request.ticket <= ticket)
+        {
+            if request.ticket == ticket {
+                let sum = self.estimate_latency(now) * (WINDOW_RESPONSE_COUNT - 1);
+                let mean = (sum + (now - request.send_time)) / WINDOW_RESPONSE_COUNT;
+                self.latency = Some((mean, now));
+            }
+            request.latches.append(&mut latches);
+            latches = request.latches;
         }
-        self.wait_start_time = None;
-        let Some(request) = self.in_flight.take() else {
-            return Vec::new();
-        };
-        let sum = self.estimate_latency(now) * (WINDOW_RESPONSE_COUNT - 1);
-        let mean = (sum + (now - request.send_time)) / WINDOW_RESPONSE_COUNT;
-        self.latency = Some((mean, now));
-        request.latches
+        self.wait_start_time = self.in_flight.front().map(|request| request.send_time);
+        latches
     }
 }

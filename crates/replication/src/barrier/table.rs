@@ -133,9 +133,9 @@ impl Table {
     }
 
     /// Returns the queries that have waited for a response which may never arrive.
-    pub fn abandon_request(&mut self, node_id: NodeId) -> Option<OutgoingRequest> {
+    pub fn abandon_requests(&mut self, node_id: NodeId) -> Option<OutgoingRequest> {
         let peer = &mut self.peers[*self.peer_indexes.get(&node_id)?];
-        peer.abandon_request();
+        peer.abandon_requests();
         self.last_ticket += 1;
         peer.take_request(self.last_ticket, Instant::now())
     }

@@ -273,7 +273,7 @@ async fn leave_one_slow_peer(cluster: &Cluster) {
 }
 
 #[test]
-fn a_slow_peer_gets_one_request_per_round_trip() {
+fn a_slow_peer_gets_four_requests_per_round_trip() {
     run_cluster_test(3, 3, async |cluster| {
         leave_one_slow_peer(cluster).await;
         let network = cluster.simulation.get_network();
@@ -283,32 +283,35 @@ fn a_slow_peer_gets_one_request_per_round_trip() {
                 sleep(interval * index).await;
                 let start_time = Instant::now();
                 assert_eq!(cluster.read_values(0).await, Ok(vec![7]));
-                assert!(start_time.elapsed() <= 2 * SLOW_ROUND_TRIP);
+                assert!(start_time.elapsed() <= SLOW_ROUND_TRIP * 3 / 2);
             });
             join_all(reads).await;
             network.get_sent_bytes() - start_bytes
         };
-        let sequential_bytes = count_sent_bytes(50, SLOW_ROUND_TRIP).await;
+        let sequential_bytes = count_sent_bytes(200, SLOW_ROUND_TRIP).await;
         let concurrent_bytes = count_sent_bytes(2000, SLOW_ROUND_TRIP / 40).await;
         assert!(
-            2 * concurrent_bytes < 3 * sequential_bytes,
+            concurrent_bytes < sequential_bytes,
             "{concurrent_bytes} and {sequential_bytes}"
         );
     });
 }
 
 #[test]
-fn a_request_that_is_lost_with_its_connection_is_repeated_without_a_timeout() {
+fn requests_that_are_lost_with_their_connection_are_repeated_without_a_timeout() {
     run_cluster_test(3, 3, async |cluster| {
         leave_one_slow_peer(cluster).await;
         let reset_connections = async {
-            sleep(SLOW_ROUND_TRIP / 4).await;
+            sleep(SLOW_ROUND_TRIP * 7 / 8).await;
             let network = cluster.simulation.get_network();
             network.reset_connections(&cluster.nodes[0], &cluster.nodes[1]);
         };
         let start_time = Instant::now();
-        let (outcome, ()) = tokio::join!(cluster.read_values(0), reset_connections);
-        assert_eq!(outcome, Ok(vec![7]));
+        let reads = (0..40).map(async |index| {
+            sleep(SLOW_ROUND_TRIP * index / 40).await;
+            assert_eq!(cluster.read_values(0).await, Ok(vec![7]));
+        });
+        tokio::join!(join_all(reads), reset_connections);
         assert!(start_time.elapsed() < 6 * SLOW_ROUND_TRIP);
     });
 }
