@@ -42,7 +42,9 @@ pub struct PeerStatus {
     /// When this node sent the latest heartbeat that the peer answered. A response that waited in
     /// a socket buffer while this node was paused therefore does not count as recent.
     pub last_heard: Option<Instant>,
-    /// The duration of that heartbeat. Zero before the first one.
+    /// When this process began to send heartbeats to the peer.
+    pub monitoring_start_time: Option<Instant>,
+    /// The duration of the latest answered heartbeat. Zero before the first one.
     pub round_trip_time: Duration,
     pub recent_round_trip_times: RoundTripTimes,
     /// The median of the `RoundTripTimes::peak` that the node's peers measure to it, from cluster
@@ -75,10 +77,11 @@ impl PeerStatus {
         self.is_reachable && !self.gauges.disk_stall.is_stalled()
     }
 
-    /// Returns the time since the peer or its disk last responded, unless it never has.
+    /// Returns the time since the peer or its disk last responded. A peer that has never responded
+    /// counts as down since `monitoring_start_time`. Returns `None` for an unknown node.
     pub fn get_downtime(&self) -> Option<Duration> {
         Some(
-            self.last_heard?
+            (self.last_heard.or(self.monitoring_start_time))?
                 .elapsed()
                 .saturating_add(self.gauges.disk_stall.isolated_duration),
         )
@@ -132,6 +135,10 @@ impl Peer {
             node_id,
             state: Mutex::new(PeerState {
                 address,
+                status: PeerStatus {
+                    monitoring_start_time: Some(Instant::now()),
+                    ..PeerStatus::default()
+                },
                 ..PeerState::default()
             }),
             reconnect_requested: Notify::new(),

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use liveshard_fault_tests::RECOVERY_TIMEOUT;
+use liveshard_fault_tests::{REBUILD_DELAY, RECOVERY_TIMEOUT};
 use liveshard_history::Write;
-use liveshard_model::ShardHealth;
+use liveshard_model::{OperatorService, ShardHealth};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -144,5 +144,25 @@ fn node_with_a_corrupt_wal_keeps_its_files_beside_a_corrupt_replica() {
         wait_until(RECOVERY_TIMEOUT, || repairs.get_hit_count() > 0).await;
         corrupt_wal(host);
         assert_start_is_refused(host, "intact, running replicas of shard 0").await;
+    });
+}
+
+#[test]
+fn restarted_node_counts_the_downtime_of_a_peer_that_died_before_its_start() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        load_collection(&cluster, 3).await;
+        let hosts = cluster.list_hosts();
+        let dead_id = hosts[2].get_node_id();
+        hosts[2].machine.kill_process();
+        sleep(REBUILD_DELAY).await;
+        hosts[1].restart_process();
+        sleep(2 * REBUILD_DELAY).await;
+        for host in &hosts[..2] {
+            let overview = host.run_request(async |node| node.get_overview().await);
+            let nodes = overview.await.unwrap().nodes;
+            let dead_node = nodes.iter().find(|node| node.peer_id == dead_id).unwrap();
+            assert_eq!(dead_node.rebuild_delay_seconds, Some(0));
+        }
     });
 }
