@@ -47,7 +47,7 @@ impl MapExcerpt {
     }
 }
 
-/// Since cluster version 4.
+/// Since protocol version 4.
 #[derive(Serialize, Deserialize)]
 struct CompareMap {
     collection_id: CollectionId,
@@ -116,15 +116,18 @@ pub async fn confirm_parameters(
     resolved: &ResolvedCollection,
 ) -> bool {
     let (map, collection_id) = (cluster.load_map(), resolved.collection.id);
-    if map.cluster_version < ClusterVersion::V4 {
-        return true;
-    }
     let excerpt = &MapExcerpt::from_map(&map, collection_id);
     let request = &CompareMap {
         collection_id,
         version: map.version,
     };
     let confirm_excerpt = |node_id| async move {
+        let peer_version = transport.get_peer_status(node_id).protocol_version;
+        if peer_version.is_some_and(|version| version < ClusterVersion::V4) {
+            // Release 0.3.0 reports only the version of its map.
+            let gauges = transport.probe_peer(node_id).await;
+            return gauges.is_ok_and(|gauges| gauges.map_version <= request.version);
+        }
         match transport.call(node_id, request).await {
             Ok(Some(MapComparison(newer))) => newer.is_none_or(|Tagged(newer)| newer == *excerpt),
             _ => false,

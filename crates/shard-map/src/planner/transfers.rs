@@ -72,6 +72,14 @@ impl Planner<'_> {
                     },
                 ));
             }
+            // Concurrent drops would count the same replicas. No drop takes the last one.
+            if min_active_count > 1 {
+                return Err(Error::InvalidInput(format!(
+                    "A `min_active` of {min_active_count} needs cluster version 4, got {}. Finish \
+                     the upgrade, or omit `min_active`",
+                    self.map.cluster_version.0
+                )));
+            }
         }
         Ok(command)
     }

@@ -119,6 +119,21 @@ fn concurrent_drops_leave_min_active_replicas() {
 }
 
 #[test]
+fn version_3_refuses_a_drop_with_min_active() {
+    Layout::new(3, 1)
+        .with_replication_factor(3)
+        .with_options(|options| {
+            options.cluster.max_cluster_version = liveshard_model::ClusterVersion::V3
+        })
+        .run_scenario(async |scenario| {
+            let [host, ..] = scenario.get_replica_hosts::<3>();
+            let result = drop_surplus_replica(scenario, &host, 2).await;
+            assert_error_contains(result, "needs cluster version 4");
+            assert_eq!(scenario.get_shard(0).replicas.len(), 3);
+        });
+}
+
+#[test]
 fn replica_of_a_dead_node_does_not_count_toward_min_active() {
     Layout::new(5, 1)
         .with_replication_factor(4)
