@@ -46,4 +46,4 @@ the exported log. That deleted the log's copy, and the export succeeded with 139
 
 - In cluster version 3, a member cannot tell a forked only replica from one of a deleted collection, and deletes it if the map retires it.
 - A crash between the joint configuration of an only replica's move and the removal of its marker leaves a needless orphan.
-- A reachable majority is not verified to be intact, except before an early deletion for space.
+- A reachable majority is not verified to be intact, except before an early deletion for space. [A later decision](verified-copies.md) verifies it.

@@ -42,6 +42,9 @@ addresses then covers the old disk.
 
 ## What remains
 
+Later entries close the last four items, except where a node of an earlier release decides: [verified copies](verified-copies.md), [logged maps](../bugs/membership/removal-by-cached-map.md),
+[replicas without files](../bugs/upgrades/removal-counted-replica-without-files.md) and [the node majority](../bugs/membership/both-sides-wrote-after-removal.md).
+
 - A loopback founder grows without `--join`, and `old_loopback_founder.py` still loses its writes.
 - A join list that is rolled back together with the disk, or that names only removed nodes, causes no wait.
 - Damage that no read or scrub has found is not reported. On a waiting node of 0.3.0, a replica that is still loading or has no files counts.

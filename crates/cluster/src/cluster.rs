@@ -6,9 +6,10 @@ use liveshard_model::{Error, GlobalShardId, MapVersion, NodeId, Result};
 use liveshard_replication::Replication;
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, ShardMap, WorkingReplicas, check_size_limits};
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -30,6 +31,8 @@ pub struct Cluster {
     pub(crate) membership: Arc<Membership>,
     pub(crate) client: Arc<Client>,
     pub(crate) removal_requests: Arc<RemovalRequests>,
+    /// When this node began to verify the replicas that each unfinished removal keeps.
+    pub(crate) verification_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     pub(crate) stop_progress: Arc<StopProgress>,
     majority_delegation: Arc<MajorityDelegation>,
 }
@@ -58,6 +61,7 @@ impl Cluster {
             membership: membership.clone(),
             client: client.clone(),
             removal_requests,
+            verification_times: Arc::default(),
             stop_progress: Arc::default(),
             majority_delegation: MajorityDelegation::start(&membership),
         };
@@ -91,6 +95,10 @@ impl Cluster {
         runtime
             .spawn_task(cluster.clone().verify_ignored_peers())
             .detach();
+        runtime
+            .spawn_task(cluster.clone().record_last_peers())
+            .detach();
+        cluster.register_logged_map_handler();
         cluster.register_log_damage_handler();
         cluster.register_recovery_handlers();
         cluster.register_configuration_handler();
@@ -171,7 +179,6 @@ impl Cluster {
             command,
             Command::JoinNode(_)
                 | Command::SetNodeLocation { .. }
-                | Command::SetNodeDraining { .. }
                 | Command::RemoveNode { .. }
                 | Command::RemoveLostNodes(_)
                 | Command::RecoverShard { .. }

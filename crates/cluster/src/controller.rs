@@ -95,6 +95,7 @@ async fn execute_plans(
                 )
             })
             .collect();
+        observations.uncounted_node_id = *voter.uncounted_node_id.lock();
         let commands = controller.plan_commands(map.clone(), observations).await;
         let proposals = commands
             .into_iter()

@@ -7,7 +7,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{Error, MapVersion, NodeId, Result};
+use itertools::Itertools;
+use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
 use liveshard_shard_map::{
     JoinNode, JoinToken, NodeState, ShardMap, WorkingReplicas, apply_command,
 };
@@ -16,7 +17,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, cluster::poll_until, metadata::Checkpoint, removals::create_forced_removal};
+use crate::{
+    Cluster, cluster::poll_until, metadata::Checkpoint, removal_markers::Marker,
+    removals::create_forced_removal, unknown_voters::AwaitedPeer,
+};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a metadata replica may rely on one announcement.
@@ -36,6 +40,19 @@ struct AnnounceRemoval {
 
 impl Rpc for AnnounceRemoval {
     const NAME: &'static str = "cluster.announce_removal";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = ();
+}
+
+/// Replaces `AnnounceRemoval` for a forced removal that the sender has checked. Since protocol version 5.
+#[derive(Serialize, Deserialize)]
+struct AnnounceGuardedRemoval {
+    node_id: NodeId,
+    guard: WorkingReplicas,
+}
+
+impl Rpc for AnnounceGuardedRemoval {
+    const NAME: &'static str = "cluster.announce_guarded_removal";
     const CLASS: TrafficClass = TrafficClass::Control;
     type Response = ();
 }
@@ -122,17 +139,26 @@ impl Cluster {
                 is_refused,
             } = announcement;
             if is_forced {
-                let completion = cluster.clone().complete_forced_removal(node_id, is_refused);
-                cluster.accept_and_complete(node_id, true, completion);
+                let completion = cluster
+                    .clone()
+                    .complete_forced_removal(node_id, is_refused, None);
+                cluster.accept_and_complete(node_id, Marker::Forced, completion);
             } else if cluster.needs_announcement(node_id) {
                 cluster.removal_requests.record_join(node_id, is_refused);
             }
             std::future::ready(())
         });
         let cluster = self.clone();
+        transport.register_handler(move |_, AnnounceGuardedRemoval { node_id, guard }| {
+            let completion =
+                (cluster.clone()).complete_forced_removal(node_id, false, Some(guard.clone()));
+            cluster.accept_and_complete(node_id, Marker::Guarded(guard), completion);
+            std::future::ready(())
+        });
+        let cluster = self.clone();
         transport.register_handler(move |_, AnnounceJoin { replaced_id, join }| {
             let completion = cluster.clone().complete_join(replaced_id, join);
-            cluster.accept_and_complete(replaced_id, false, completion);
+            cluster.accept_and_complete(replaced_id, Marker::Join, completion);
             std::future::ready(())
         });
     }
@@ -153,7 +179,7 @@ impl Cluster {
     fn accept_and_complete(
         &self,
         node_id: NodeId,
-        is_forced: bool,
+        marker: Marker,
         completion: impl Future<Output = ()> + Send + 'static,
     ) {
         if !self.needs_announcement(node_id) {
@@ -168,9 +194,7 @@ impl Cluster {
                     completion.await;
                 }
             };
-            cluster
-                .run_with_marker(node_id, is_forced, acceptance)
-                .await;
+            cluster.run_with_marker(node_id, marker, acceptance).await;
         };
         self.membership.runtime.spawn_task(task).detach();
     }
@@ -187,9 +211,32 @@ impl Cluster {
             is_forced: true,
             is_refused: apply_command(&self.load_map(), &command).is_err(),
         };
+        let guarded_announcement =
+            (guard.clone()).map(|guard| AnnounceGuardedRemoval { node_id, guard });
+        let is_guarded = |voter_id| {
+            guard.is_some() && (self.membership).supports_version(voter_id, ClusterVersion::V5)
+        };
+        // A waiting voter of an earlier release completes the removal without the guard.
+        let map = self.load_map();
+        let may_ignore_guard = guard.is_some()
+            && (map.metadata_group.iter_members()).any(|member| {
+                self.is_node_reachable(member.node_id) && !is_guarded(member.node_id)
+            })
+            && (self
+                .membership
+                .fetch_awaited_peers()
+                .await
+                .values()
+                .flatten())
+            .contains(&AwaitedPeer::Member(node_id));
+        let submission = self.submit_with_guard(command, guard.clone());
+        let submission = self.announce_during(vec![announcement], |id| !is_guarded(id), submission);
         let submission =
-            self.announce_during(vec![announcement], self.submit_with_guard(command, guard));
+            self.announce_during(Vec::from_iter(guarded_announcement), is_guarded, submission);
         submission.await.map_err(|error| match error {
+            Error::InvalidInput(cause) if may_ignore_guard => Error::UnknownOutcome(format!(
+                "{cause}. A metadata voter of an earlier release may still complete the removal"
+            )),
             // A metadata replica may have accepted an announcement.
             Error::Unavailable(cause) => {
                 Error::UnknownOutcome(format!("{cause}. The removal may still take effect, once the waits that `liveshard status` \
@@ -213,19 +260,23 @@ impl Cluster {
                 is_forced: false,
                 is_refused,
             });
-            return self.announce_during(announcements.collect(), request).await;
+            return self
+                .announce_during(announcements.collect(), |_| true, request)
+                .await;
         }
         let announcements = replaced_ids.iter().map(|&replaced_id| AnnounceJoin {
             replaced_id,
             join: join.clone(),
         });
-        self.announce_during(announcements.collect(), request).await
+        self.announce_during(announcements.collect(), |_| true, request)
+            .await
     }
 
-    /// Repeats `announcements` to all metadata replicas until `request` ends.
+    /// Repeats `announcements` to the metadata replicas that `is_recipient` accepts, until `request` ends.
     async fn announce_during<T>(
         &self,
         announcements: Vec<impl Rpc>,
+        is_recipient: impl Fn(NodeId) -> bool,
         request: impl Future<Output = T>,
     ) -> T {
         let repeat_announcements = async {
@@ -233,7 +284,10 @@ impl Cluster {
                 let (map, mut calls) = (self.load_map(), Vec::new());
                 for announcement in &announcements {
                     for member in map.metadata_group.iter_members() {
-                        calls.push(self.membership.transport.call(member.node_id, announcement));
+                        if is_recipient(member.node_id) {
+                            calls
+                                .push(self.membership.transport.call(member.node_id, announcement));
+                        }
                     }
                 }
                 // The next announcement replaces one that fails.
@@ -276,8 +330,14 @@ impl Cluster {
     }
 
     /// If the metadata replica has continued without `node_id`, that node must not return with a
-    /// longer log, even if the requester has failed or timed out.
-    async fn complete_forced_removal(self, node_id: NodeId, is_refused: bool) {
+    /// longer log, even if the requester has failed or timed out. It stays only if `guard` refuses the
+    /// removal, as it then does for the requester.
+    async fn complete_forced_removal(
+        self,
+        node_id: NodeId,
+        is_refused: bool,
+        guard: Option<WorkingReplicas>,
+    ) {
         let kind = match is_refused {
             true => RequestKind::Refused,
             false => RequestKind::ForcedRemoval,
@@ -288,8 +348,14 @@ impl Cluster {
         while !is_removal_committed(&self.load_map(), node_id) {
             if !self.needs_removal_evidence() {
                 let command = create_forced_removal(node_id);
-                if let Err(error) = self.submit_command(command).await {
-                    tracing::warn!(%node_id, %error, "cannot complete the removal of the peer yet");
+                match self.submit_with_guard(command, guard.clone()).await {
+                    Ok(_) => {}
+                    Err(error @ Error::InvalidInput(_)) if guard.is_some() => {
+                        return tracing::warn!(%node_id, %error, "the announced removal is refused");
+                    }
+                    Err(error) => {
+                        tracing::warn!(%node_id, %error, "cannot complete the removal of the peer yet");
+                    }
                 }
             } else if !is_refused
                 && requests.find_deadline(node_id, kind) == Some(deadline)

@@ -26,7 +26,7 @@ use crate::{
     distribution::fetch_update,
     map_store::{MapStore, MapUpdate},
     metadata::Voter,
-    removal_markers::create_marker,
+    removal_markers::{Marker, create_marker},
 };
 
 const DIRECTORY: &str = "metadata/ignored-peers";
@@ -178,7 +178,7 @@ impl Cluster {
             }
             if peer_map.version >= map.version {
                 tracing::error!(%node_id, %peer_map.version, "replacing a peer with a forked map");
-                self.resume_removal(node_id, false).await?;
+                self.resume_removal(node_id, &Marker::Join).await?;
             }
         }
         Ok(false)

@@ -1,7 +1,8 @@
 //! The files in `origins/`, which hold the arguments of `ShardMap::proves_redundancy` for each replica.
 //!
 //! They are outside the replica's directory, which an install replaces. `<id>` is its `ReplicaOrigin`,
-//! since cluster version 4. The empty file `<id>.only-voter` exists while its log has no other voter.
+//! since cluster version 4, or once it is retired. The empty file `<id>.only-voter` exists while its log has no other voter.
+//! Release 0.3.0 writes neither, so below version 4 the empty file `<id>.tracked` shows that the absence of that marker is evidence.
 
 use std::{
     io,
@@ -25,6 +26,7 @@ pub struct OriginFiles {
     directory: PathBuf,
     origin_path: PathBuf,
     marker_path: PathBuf,
+    tracking_path: PathBuf,
 }
 
 impl OriginFiles {
@@ -35,6 +37,7 @@ impl OriginFiles {
         Self {
             runtime: runtime.clone(),
             marker_path: origin_path.with_extension("only-voter"),
+            tracking_path: origin_path.with_extension("tracked"),
             directory,
             origin_path,
         }
@@ -70,6 +73,22 @@ impl OriginFiles {
         disk.sync_directory(&self.directory).await
     }
 
+    /// Whether `set_only_voter` has been called for a replica that has no origin.
+    pub async fn is_tracked(&self) -> io::Result<bool> {
+        self.runtime.get_disk().has_path(&self.tracking_path).await
+    }
+
+    /// Call it after `set_only_voter`.
+    pub async fn mark_as_tracked(&self) -> io::Result<()> {
+        if !self.is_tracked().await? {
+            let disk = self.runtime.get_disk();
+            disk.create_directory(&self.directory).await?;
+            disk.create_file(&self.tracking_path).await?;
+            disk.sync_directory(&self.directory).await?;
+        }
+        Ok(())
+    }
+
     /// Moves the origin, if it exists.
     pub async fn move_origin(&self, target: &Self) -> io::Result<()> {
         let disk = self.runtime.get_disk();
@@ -81,7 +100,12 @@ impl OriginFiles {
 
     pub async fn remove_files(&self) -> io::Result<()> {
         let temporary_path = self.origin_path.with_added_extension("tmp");
-        for path in [&self.origin_path, &self.marker_path, &temporary_path] {
+        for path in [
+            &self.origin_path,
+            &self.marker_path,
+            &self.tracking_path,
+            &temporary_path,
+        ] {
             self.runtime.get_reclaimer().move_to_trash(path).await?;
         }
         Ok(())

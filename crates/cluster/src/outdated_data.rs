@@ -5,19 +5,23 @@
 //! Those without a proof of redundancy move to `orphaned/` instead.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use itertools::Itertools;
-use liveshard_model::{NodeId, ReplicaId};
+use liveshard_model::{GlobalShardId, NodeId, ReplicaId};
 use liveshard_runtime::{Backoff, Runtime};
 use liveshard_shard_map::{Planner, Replica, ShardMap};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Cluster, ORIGINS_DIRECTORY, ORPHAN_DIRECTORY, OriginFiles,
+    last_peers::LAST_PEERS_PATH,
     map_store::{MapStore, read_cached_map},
     move_durably,
 };
@@ -25,8 +29,9 @@ use crate::{
 const DIRECTORY: &str = "outdated";
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The entries of the data directory that belong to one incarnation.
-const INCARNATION_PATHS: [&str; 11] = [
+const INCARNATION_PATHS: [&str; 12] = [
     "deletion-version",
+    LAST_PEERS_PATH,
     "metadata",
     ORIGINS_DIRECTORY,
     "replicas",
@@ -58,11 +63,17 @@ impl Cluster {
     /// redundant ones earlier if they block a rebuild.
     pub(crate) async fn reclaim_outdated_files(self) {
         let (membership, node_id) = (&self.membership, self.get_node_id());
+        let start_time = OnceLock::new();
         let files = OutdatedFiles {
             runtime: &membership.runtime,
             store: &membership.store,
             join_map: &membership.join_map,
-            is_reachable: &|id| self.is_node_reachable(id),
+            list_verified_shards: &|map, global_shard_ids| {
+                let (cluster, start_time) = (self.clone(), *start_time.get_or_init(Instant::now));
+                Box::pin(async move {
+                    (cluster.list_verified_shards(&map, global_shard_ids, start_time)).await
+                })
+            },
         };
         let is_rebuilt = |map: &ShardMap| {
             (map.iter_shards().flat_map(|shard| shard.iter_members()))
@@ -92,11 +103,14 @@ impl Cluster {
     }
 }
 
+type ShardIds = BTreeSet<GlobalShardId>;
+
 struct OutdatedFiles<'a> {
     runtime: &'a Runtime,
     store: &'a MapStore,
     join_map: &'a ShardMap,
-    is_reachable: &'a (dyn Fn(NodeId) -> bool + Sync),
+    list_verified_shards:
+        &'a (dyn Fn(Arc<ShardMap>, ShardIds) -> BoxFuture<'static, ShardIds> + Sync),
 }
 
 impl OutdatedFiles<'_> {
@@ -125,10 +139,10 @@ impl OutdatedFiles<'_> {
     }
 
     /// Returns the directories of the replicas without a proof of redundancy. If there are none,
-    /// deletes all quarantined files.
+    /// deletes all quarantined files. Fails while the shard of a redundant replica is unverified.
     async fn delete_redundant_replicas(&self) -> io::Result<Vec<PathBuf>> {
         let (runtime, map) = (self.runtime, self.store.load_map());
-        let mut kept_paths = Vec::new();
+        let (mut kept_paths, mut redundant_replicas) = (Vec::new(), Vec::new());
         for (node_id, directory) in self.list_entries(Path::new(DIRECTORY)).await? {
             let old_map = read_cached_map(runtime, &directory).await.ok().flatten();
             for (replica_id, path) in self.list_entries(&directory.join("replicas")).await? {
@@ -137,9 +151,12 @@ impl OutdatedFiles<'_> {
                     node_id: NodeId(node_id),
                 };
                 let files = OriginFiles::new(runtime, &directory, member.replica_id);
-                let is_only_voter = files.is_only_voter().await?;
+                let recorded_origin = files.read_origin().await;
+                // Under release 0.3.0, it may have been the only voter without a marker.
+                let is_only_voter = files.is_only_voter().await?
+                    || (recorded_origin.is_none() && !files.is_tracked().await?);
                 // A replica that last ran below cluster version 4 has no origin file.
-                let origin = files.read_origin().await.or_else(|| {
+                let origin = recorded_origin.or_else(|| {
                     [self.join_map]
                         .into_iter()
                         .chain(old_map.as_deref())
@@ -150,16 +167,23 @@ impl OutdatedFiles<'_> {
                 });
                 match origin.filter(|origin| map.proves_redundancy(origin, is_only_voter)) {
                     None => kept_paths.push(path),
-                    Some(origin)
-                        if map.lacks_majority(origin.global_shard_id, self.is_reachable) =>
-                    {
-                        let message =
-                            format!("shard {} has no reachable majority", origin.global_shard_id);
-                        return Err(io::Error::other(message));
+                    Some(origin) => {
+                        redundant_replicas.push((path, map.list_successor_shards(&origin)));
                     }
-                    Some(_) => runtime.get_reclaimer().move_to_trash(&path).await?,
                 }
             }
+        }
+        let required_ids =
+            ShardIds::from_iter(redundant_replicas.iter().flat_map(|(_, ids)| ids.clone()));
+        let verified_ids = (self.list_verified_shards)(map, required_ids.clone()).await;
+        for (path, global_shard_ids) in redundant_replicas {
+            if global_shard_ids.iter().all(|id| verified_ids.contains(id)) {
+                runtime.get_reclaimer().move_to_trash(&path).await?;
+            }
+        }
+        if let Some(id) = required_ids.difference(&verified_ids).next() {
+            let message = format!("shard {id} has no intact majority with a verified replica yet");
+            return Err(io::Error::other(message));
         }
         if kept_paths.is_empty() {
             runtime.get_reclaimer().enqueue_removal(DIRECTORY.into());
@@ -199,8 +223,6 @@ fn is_deletion_required(planner: Planner, node_id: NodeId) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Arc, time::Duration};
-
     use liveshard_model::{ClusterId, ClusterVersion, CollectionConfig};
     use liveshard_shard_map::{Command, JoinToken, NodeLocation, apply_command};
     use liveshard_simulator::{DiskOperation, run_simulation, wait_until};
@@ -215,6 +237,21 @@ mod tests {
         ShardMap::new(ClusterId(1), JoinToken(1), location)
     }
 
+    fn add_collection(map: &ShardMap) -> ShardMap {
+        let creation = Command::CreateCollection {
+            name: "products".into(),
+            config: CollectionConfig {
+                vectors: Default::default(),
+                shard_count: 1,
+                replication_factor: 1,
+                payload_schema: Default::default(),
+                tuning: Default::default(),
+            },
+            placement: vec![vec![NodeId(1)]],
+        };
+        apply_command(map, &creation).unwrap()
+    }
+
     /// A recovery by release 0.2.0 leaves only a gap of 10^9, as does a skip in cluster version 3.
     #[test]
     fn replica_of_a_missing_collection_is_kept_after_an_unrecorded_gap() {
@@ -223,18 +260,7 @@ mod tests {
                 let machine = simulation.add_node("host");
                 let (runtime, mut base_map) = (machine.get_runtime(), create_map());
                 base_map.cluster_version = ClusterVersion::V3;
-                let creation = Command::CreateCollection {
-                    name: "lost".into(),
-                    config: CollectionConfig {
-                        vectors: Default::default(),
-                        shard_count: 1,
-                        replication_factor: 1,
-                        payload_schema: Default::default(),
-                        tuning: Default::default(),
-                    },
-                    placement: vec![vec![NodeId(1)]],
-                };
-                let lost_map = apply_command(&base_map, &creation).unwrap();
+                let lost_map = add_collection(&base_map);
                 let map = apply_command(&base_map, &Command::SkipVersions(base_map.version));
                 let upgrade = Command::RaiseClusterVersion {
                     version: ClusterVersion::V4,
@@ -253,17 +279,51 @@ mod tests {
                 let (disk, path) = (runtime.get_disk(), Path::new("replicas/2/manifest"));
                 disk.create_directory(path.parent().unwrap()).await.unwrap();
                 disk.write_atomically(path, "content".into()).await.unwrap();
+                let origin_files = OriginFiles::new(&runtime, Path::new(""), ReplicaId(2));
+                origin_files.mark_as_tracked().await.unwrap();
                 quarantine_files(&runtime, NodeId(1)).await.unwrap();
 
                 let files = OutdatedFiles {
                     runtime: &runtime,
                     store: &MapStore::open_store(&runtime, map.clone()).await,
                     join_map: &map,
-                    is_reachable: &|_| true,
+                    list_verified_shards: &|_, ids| Box::pin(async { ids }),
                 };
                 files.release_files().await;
                 let kept_paths = machine.get_disk().list_files(ORPHAN_DIRECTORY);
                 assert!(kept_paths.iter().any(|kept_path| kept_path.ends_with(path)));
+            });
+        }
+    }
+
+    /// Release 0.3.0 writes no marker, even if the replica is the only voter of its log.
+    #[test]
+    fn replica_without_an_origin_is_deleted_only_if_its_voters_were_tracked() {
+        for is_tracked in [false, true] {
+            run_simulation(1, async |simulation| {
+                let machine = simulation.add_node("host");
+                let (runtime, map) = (
+                    machine.get_runtime(),
+                    Arc::new(add_collection(&create_map())),
+                );
+                let (disk, path) = (runtime.get_disk(), Path::new("replicas/2/manifest"));
+                disk.create_directory(path.parent().unwrap()).await.unwrap();
+                disk.write_atomically(path, "content".into()).await.unwrap();
+                if is_tracked {
+                    let files = OriginFiles::new(&runtime, Path::new(""), ReplicaId(2));
+                    files.mark_as_tracked().await.unwrap();
+                }
+                quarantine_files(&runtime, NodeId(1)).await.unwrap();
+
+                let files = OutdatedFiles {
+                    runtime: &runtime,
+                    store: &MapStore::open_store(&runtime, map.clone()).await,
+                    join_map: &map,
+                    list_verified_shards: &|_, ids| Box::pin(async { ids }),
+                };
+                files.release_files().await;
+                let kept_paths = machine.get_disk().list_files(ORPHAN_DIRECTORY);
+                assert_eq!(kept_paths.is_empty(), is_tracked);
             });
         }
     }
@@ -289,7 +349,7 @@ mod tests {
                 runtime: &runtime,
                 store: &store,
                 join_map: &map,
-                is_reachable: &|_| true,
+                list_verified_shards: &|_, ids| Box::pin(async { ids }),
             };
             tokio::join!(files.release_files(), async {
                 tokio::time::sleep(Duration::from_secs(1)).await;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_model::{NodeId, ReplicaCondition};
+use liveshard_model::{GlobalShardId, NodeId, ReplicaCondition};
 use liveshard_shard_map::{Observations, Replica, Shard, ShardMap, WorkingReplicas};
 
 use crate::{
@@ -24,8 +24,41 @@ pub(crate) struct Redundancy<'a> {
     /// The other awaited nodes that are unreachable, and that no join replaces.
     absent_ids: BTreeSet<NodeId>,
     reports: Observations,
+    /// Has the nodes that report a replica as `Recovering`, and have answered.
+    restarts: BTreeMap<NodeId, Restart>,
     /// For whom the restarted replicas of each node wait. Omits the nodes that have not answered.
     pub awaited_peers: BTreeMap<NodeId, Vec<AwaitedPeer>>,
+}
+
+/// What a node adds to the condition `Recovering`.
+struct Restart {
+    /// A replica that has failed to open has that condition too. In release 0.3.0, so has one without files.
+    open_shard_ids: BTreeSet<GlobalShardId>,
+    /// The result of `Membership::fetch_last_peers`.
+    last_peer_ids: BTreeSet<NodeId>,
+}
+
+async fn collect_restarts(
+    membership: &Membership,
+    reports: &Observations,
+) -> BTreeMap<NodeId, Restart> {
+    let mut calls = Vec::new();
+    for (&node_id, conditions) in &reports.replica_conditions {
+        if conditions.values().contains(&ReplicaCondition::Recovering) {
+            calls.push(async move {
+                let (open_shard_ids, last_peer_ids) = tokio::join!(
+                    membership.fetch_open_shards(node_id),
+                    membership.fetch_last_peers(node_id)
+                );
+                let restart = Restart {
+                    open_shard_ids: open_shard_ids?,
+                    last_peer_ids: last_peer_ids?,
+                };
+                Some((node_id, restart))
+            });
+        }
+    }
+    join_all(calls).await.into_iter().flatten().collect()
 }
 
 impl<'a> Redundancy<'a> {
@@ -56,6 +89,7 @@ impl<'a> Redundancy<'a> {
         });
         Self {
             absent_ids: join_all(probes).await.into_iter().flatten().collect(),
+            restarts: collect_restarts(membership, &reports).await,
             map,
             has_quorum,
             lost_ids,
@@ -71,11 +105,30 @@ impl<'a> Redundancy<'a> {
         })
     }
 
+    /// Whether the replica is intact, and its disk cannot be an old copy that lacks the writes which it
+    /// has acknowledged with an absent voter. A join does not ask this, because its node has lost that voter's disk.
+    pub fn is_replica_confirmed(&self, node_id: NodeId, shard: &Shard) -> bool {
+        let is_waiting =
+            self.reports.find_condition(node_id, shard.key) == Some(ReplicaCondition::Recovering);
+        let lacks_witness = self.restarts.get(&node_id).is_some_and(|restart| {
+            (shard.replicas.iter()).any(|voter| restart.last_peer_ids.contains(&voter.node_id))
+        });
+        self.is_replica_intact(node_id, shard) && !(is_waiting && lacks_witness)
+    }
+
     /// Returns the guard with which the metadata group repeats `find_dependent_shard` at the commit.
     pub fn create_guard(&self) -> WorkingReplicas {
         WorkingReplicas::from_map(self.map, &self.lost_ids, |node_id, shard| {
             self.is_replica_intact(node_id, shard)
         })
+    }
+
+    /// Returns a waiting node whose disk only `node_id` and other absent peers could show to be old.
+    pub fn find_unconfirmed_node(&self, node_id: NodeId) -> Option<NodeId> {
+        let mut restarts = self.restarts.iter();
+        let (&waiting_id, _) =
+            restarts.find(|(_, restart)| restart.last_peer_ids.contains(&node_id))?;
+        Some(waiting_id)
     }
 
     /// Whether `node_id` has answered, and waits for no absent node among `voters`.
@@ -95,10 +148,14 @@ impl<'a> Redundancy<'a> {
         let is_loading = !self.reports.free_byte_counts.contains_key(&node_id)
             || self.reports.replica_conditions[&node_id].get(&shard.key)
                 == Some(&ReplicaCondition::Unreported);
+        let has_files = condition != Some(ReplicaCondition::Recovering)
+            || (self.restarts.get(&node_id))
+                .is_some_and(|restart| restart.open_shard_ids.contains(&shard.key));
         // Without a metadata quorum, a node may lack the map that starts its replica.
         !condition.is_some_and(ReplicaCondition::is_corrupt)
             && (condition.is_some_and(ReplicaCondition::is_operational)
                 || (!is_loading
+                    && has_files
                     && self.can_resume(node_id, &shard.replicas)
                     && (!self.has_quorum || awaits_lost_node())))
     }

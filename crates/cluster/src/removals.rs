@@ -1,19 +1,24 @@
 //! Removes nodes. A lost node is accepted by exactly one of `remove --force` and `recover
 //! without-peer`, and `status` proposes that one. See `journal/decisions/guarded-removals.md`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, Remedy, ReplicaCondition, Result};
-use liveshard_shard_map::{Command, ShardMap, WorkingReplicas, apply_command};
-use tokio::time::timeout;
+use liveshard_model::{
+    ClusterVersion, Error, NodeId, PENDING_VERIFICATION_TEXT, Remedy, ReplicaCondition, Result,
+};
+use liveshard_shard_map::{Command, Replica, Shard, ShardMap, WorkingReplicas, apply_command};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Cluster, Membership, majority_changes::WaitForDurableMap, metadata::METADATA_TIMEOUT,
     redundancy::Redundancy, reports::collect_reports,
 };
 
+/// How long one request waits for the verification of the remaining replicas, which then continues.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DURABLE_MAP_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ATTEMPT_COUNT: usize = 3;
 pub(crate) const NO_MAJORITY_REASON: &str =
@@ -21,53 +26,153 @@ pub(crate) const NO_MAJORITY_REASON: &str =
 
 /// What the removal of each unreachable node would risk.
 pub(crate) struct RemovalRisks<'a> {
-    map: &'a ShardMap,
+    map: &'a Arc<ShardMap>,
+    /// The later maps that a metadata leader may yet commit, or `None` if they are unknown.
+    logged_maps: Option<Vec<Arc<ShardMap>>>,
     redundancy: Redundancy<'a>,
-    guard: WorkingReplicas,
     has_node_majority: bool,
+}
+
+/// The replicas that a removal keeps and relies on.
+struct KeptReplicas {
+    /// The current map, and any later ones that may commit before the removal.
+    maps: Vec<Arc<ShardMap>>,
+    replicas: Vec<Replica>,
+}
+
+impl KeptReplicas {
+    /// Selects among the other voters of the shards of `node_id`.
+    fn from_maps(
+        maps: Vec<Arc<ShardMap>>,
+        node_id: NodeId,
+        is_intact: impl Fn(NodeId, &Shard) -> bool,
+    ) -> Self {
+        let mut replicas = Vec::new();
+        for (_, shard, member) in maps.iter().flat_map(|map| map.iter_node_members(node_id)) {
+            replicas.extend(
+                shard
+                    .replicas
+                    .iter()
+                    .filter(|voter| **voter != member && is_intact(voter.node_id, shard)),
+            );
+        }
+        Self { maps, replicas }
+    }
+
+    fn create_guard(&self) -> WorkingReplicas {
+        self.replicas.iter().copied().collect()
+    }
+
+    /// Returns the error with which the metadata group would refuse the removal of `node_id`.
+    fn check_guard(&self, node_id: NodeId) -> Result<()> {
+        let command = create_forced_removal(node_id).with_guard(self.create_guard());
+        (self.maps.iter()).try_for_each(|map| apply_command(map, &command).map(drop))
+    }
+}
+
+/// The state of a forced removal before its submission.
+enum Verdict {
+    Safe(WorkingReplicas),
+    /// Has the reason why only a recovery may remove the node.
+    Unsafe(String),
+    /// The remaining replicas would suffice, and their verification continues.
+    Unverified,
 }
 
 impl<'a> RemovalRisks<'a> {
     /// Needs no metadata quorum. `has_quorum` says whether there is one.
     pub async fn collect_evidence(
         membership: &Membership,
-        map: &'a ShardMap,
+        map: &'a Arc<ShardMap>,
         has_quorum: bool,
     ) -> Self {
         let mut lost_ids = BTreeSet::from_iter(map.nodes.keys().copied());
         lost_ids.retain(|&id| !membership.is_reachable(id));
-        let (redundancy, has_node_majority) = tokio::join!(
+        // After a power loss, the cached maps can lack committed commands.
+        let collect_logged_maps = async {
+            match has_quorum {
+                true => Some(Vec::new()),
+                false => membership.collect_logged_maps(map).await,
+            }
+        };
+        let (redundancy, has_node_majority, logged_maps) = tokio::join!(
             Redundancy::collect_evidence(membership, map, has_quorum, lost_ids),
             is_stored_by_node_majority(membership, map),
+            collect_logged_maps,
         );
         Self {
             map,
-            guard: redundancy.create_guard(),
+            logged_maps,
             redundancy,
             has_node_majority,
         }
     }
 
-    pub fn has_dependent_shard(&self, node_id: NodeId) -> bool {
-        self.redundancy.find_dependent_shard(node_id).is_some()
+    /// Returns the maps to which the removal of `node_id` may apply.
+    fn iter_maps(&self, node_id: NodeId) -> impl Iterator<Item = &Arc<ShardMap>> {
+        ([self.map]
+            .into_iter()
+            .chain(self.logged_maps.iter().flatten()))
+        .filter(move |map| map.is_staying(node_id))
     }
 
-    /// Returns why only a recovery may remove `node_id`, or `None` if its removal is safe.
-    pub fn describe_removal_risk(&self, node_id: NodeId) -> Option<String> {
-        let data_risk = match self.redundancy.find_dependent_shard(node_id) {
-            Some(shard) => Some(format!(
-                "{shard} has no intact majority without peer {node_id}, which may have the only \
-                 copy of acknowledged writes"
-            )),
-            None => {
-                let command = create_forced_removal(node_id).with_guard(self.guard.clone());
-                (apply_command(self.map, &command).is_err()).then(|| {
+    fn find_dependent_shard(&self, node_id: NodeId) -> Option<String> {
+        self.iter_maps(node_id).find_map(|map| {
+            map.find_dependent_shard(node_id, |other_id, key| {
+                (map.get_shard(key))
+                    .is_some_and(|shard| self.redundancy.is_replica_confirmed(other_id, shard))
+            })
+        })
+    }
+
+    pub fn has_dependent_shard(&self, node_id: NodeId) -> bool {
+        self.find_dependent_shard(node_id).is_some()
+    }
+
+    fn list_kept_replicas(&self, node_id: NodeId) -> KeptReplicas {
+        let maps = self.iter_maps(node_id).cloned().collect();
+        KeptReplicas::from_maps(maps, node_id, |other_id, shard| {
+            self.redundancy.is_replica_confirmed(other_id, shard)
+        })
+    }
+
+    fn describe_data_risk(&self, node_id: NodeId) -> Option<String> {
+        if let Some(shard) = self.find_dependent_shard(node_id) {
+            let cause = self
+                .redundancy
+                .find_unconfirmed_node(node_id)
+                .map(|waiting_id| {
                     format!(
-                        "a restore or the metadata group has no majority without peer {node_id}"
+                        " (the disk of peer {waiting_id} may be an old copy, and no peer that ran \
+                     beside it at the end is reachable)"
                     )
-                })
-            }
-        };
+                });
+            Some(format!(
+                "{shard} has no intact majority without peer {node_id}, which may have the only \
+                 copy of acknowledged writes{}",
+                cause.unwrap_or_default()
+            ))
+        } else if self
+            .list_kept_replicas(node_id)
+            .check_guard(node_id)
+            .is_err()
+        {
+            Some(format!(
+                "a restore or the metadata group has no majority without peer {node_id}"
+            ))
+        } else {
+            self.logged_maps.is_none().then(|| {
+                format!(
+                    "no majority of the metadata voters has read its log, so peer {node_id} may \
+                     have replicas that the cached shard map lacks"
+                )
+            })
+        }
+    }
+
+    /// Returns why only a recovery may remove `node_id`, or `None` if no known damage forbids its removal.
+    pub fn describe_removal_risk(&self, node_id: NodeId) -> Option<String> {
+        let data_risk = self.describe_data_risk(node_id);
         let majority_risk = (!self.has_node_majority).then(|| {
             format!(
                 "{NO_MAJORITY_REASON}, so unreachable peers that still run would serve outdated \
@@ -136,6 +241,13 @@ pub(crate) fn create_forced_removal(node_id: NodeId) -> Command {
     }
 }
 
+fn create_verification_error(node_id: NodeId) -> Error {
+    Error::Unavailable(format!(
+        "Cannot remove peer {node_id} yet: {PENDING_VERIFICATION_TEXT}. That continues, so repeat \
+         the request"
+    ))
+}
+
 impl Cluster {
     /// Returns once the node has left the map. Removing an unknown node succeeds.
     pub async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
@@ -160,22 +272,28 @@ impl Cluster {
         accepts_data_loss: bool,
     ) -> Result<()> {
         let is_lost = self.is_node_lost(node_id).await?;
-        let has_quorum = self.membership.refresh_map_from_voters().await;
-        let map = self.load_map();
-        if !map.nodes.contains_key(&node_id) {
+        self.membership.refresh_map_from_voters().await;
+        if !self.load_map().nodes.contains_key(&node_id) {
             return Err(Error::NotFound(format!("Peer {node_id} is not a member")));
         }
-        let risks = RemovalRisks::collect_evidence(&self.membership, &map, has_quorum).await;
-        if !is_lost || self.is_node_reachable(node_id) {
-            return Err(Error::InvalidInput(format!(
-                "Peer {node_id} is running. Drain it, or stop it before the recovery"
-            )));
-        }
-        let Some(reason) = risks.describe_removal_risk(node_id) else {
-            return Err(Error::InvalidInput(format!(
-                "The removal of peer {node_id} needs no recovery. Run `{}`",
-                risks.choose_remedy(node_id).command
-            )));
+        let verdict = match is_lost {
+            true => Some(self.judge_lost_node(node_id).await),
+            false => None,
+        };
+        let reason = match verdict.filter(|_| !self.is_node_reachable(node_id)) {
+            None => {
+                return Err(Error::InvalidInput(format!(
+                    "Peer {node_id} is running. Drain it, or stop it before the recovery"
+                )));
+            }
+            Some(Verdict::Safe(_)) => {
+                return Err(Error::InvalidInput(format!(
+                    "The removal of peer {node_id} needs no recovery. Run `liveshard remove \
+                     {node_id} --force`"
+                )));
+            }
+            Some(Verdict::Unsafe(reason)) => reason,
+            Some(Verdict::Unverified) => PENDING_VERIFICATION_TEXT.into(),
         };
         let effects = format!("permanently removes peer {node_id}, although {reason}");
         if !accepts_data_loss {
@@ -189,38 +307,99 @@ impl Cluster {
     async fn remove_lost_node(&self, node_id: NodeId) -> Result<()> {
         let mut attempt_count = 0;
         loop {
-            let has_quorum = self.membership.refresh_map_from_voters().await;
-            let map = self.load_map();
-            let risks = RemovalRisks::collect_evidence(&self.membership, &map, has_quorum).await;
-            if let Some(reason) = risks.describe_removal_risk(node_id) {
-                return Err(Error::InvalidInput(format!(
-                    "Cannot remove peer {node_id}: {reason}. Start or reconnect the unreachable \
-                     peers, and let repairs end. If the peers are lost, make sure that they are \
-                     stopped, and run `{}`",
-                    risks.choose_remedy(node_id).command
-                )));
-            }
+            let guard = match self.judge_lost_node(node_id).await {
+                Verdict::Safe(guard) => guard,
+                Verdict::Unverified => return Err(create_verification_error(node_id)),
+                Verdict::Unsafe(reason) => {
+                    return Err(Error::InvalidInput(format!(
+                        "Cannot remove peer {node_id}: {reason}. Start or reconnect the unreachable \
+                         peers, and let repairs end. If the peers are lost, make sure that they are \
+                         stopped, and run `liveshard recover without-peer {node_id}`"
+                    )));
+                }
+            };
             attempt_count += 1;
-            match self.submit_forced_removal(node_id, Some(risks.guard)).await {
-                // The guard lacks the replicas that were assigned after `map`.
+            let runtime = &self.membership.runtime;
+            runtime.pass_failpoint("cluster.submit_removal").await;
+            match self.submit_forced_removal(node_id, Some(guard)).await {
+                // The guard lacks the replicas that were assigned after its creation.
                 Err(Error::InvalidInput(_)) if attempt_count < MAX_ATTEMPT_COUNT => {}
                 result => return result.map(drop),
             }
         }
     }
 
+    async fn judge_lost_node(&self, node_id: NodeId) -> Verdict {
+        let result = self.verify_kept_replicas(node_id, || async {
+            let has_quorum = self.membership.refresh_map_from_voters().await;
+            let map = self.load_map();
+            let risks = RemovalRisks::collect_evidence(&self.membership, &map, has_quorum).await;
+            match risks.describe_removal_risk(node_id) {
+                Some(reason) => Err(reason),
+                None => Ok(risks.list_kept_replicas(node_id)),
+            }
+        });
+        match result.await {
+            Ok(Some(guard)) => Verdict::Safe(guard),
+            Ok(None) => Verdict::Unverified,
+            Err(reason) => Verdict::Unsafe(reason),
+        }
+    }
+
     /// Fails unless each shard of `node_id` keeps a majority of working replicas (F20). That is
     /// stricter than `Redundancy`, because a running node can be drained instead.
     async fn remove_running_node(&self, node_id: NodeId) -> Result<()> {
-        let map = self.prepare_planning().await?;
-        self.require_stored_map(&map, node_id).await?;
-        let node_ids = map.nodes.keys().copied().collect();
-        let reports = collect_reports(&self.membership, node_ids).await;
-        let guard = WorkingReplicas::from_map(&map, &[node_id].into(), |id, shard| {
-            (reports.find_condition(id, shard.key)).is_some_and(ReplicaCondition::is_working)
+        let verification = self.verify_kept_replicas(node_id, || async {
+            let map = self.prepare_planning().await?;
+            self.require_stored_map(&map, node_id).await?;
+            let node_ids = map.nodes.keys().copied().collect();
+            let reports = collect_reports(&self.membership, node_ids).await;
+            let kept = KeptReplicas::from_maps(vec![map], node_id, |id, shard| {
+                (reports.find_condition(id, shard.key)).is_some_and(ReplicaCondition::is_working)
+            });
+            kept.check_guard(node_id).map(|()| kept)
         });
+        let guard = (verification.await?).ok_or_else(|| create_verification_error(node_id))?;
         let command = create_forced_removal(node_id);
         self.submit_with_guard(command, Some(guard)).await.map(drop)
+    }
+
+    /// Returns the guard of a forced removal once the verified replicas suffice, or `None` after
+    /// `VERIFICATION_TIMEOUT`. It repeats `select_replicas`, because a verification may find damage.
+    async fn verify_kept_replicas<E, F: Future<Output = Result<KeptReplicas, E>>>(
+        &self,
+        node_id: NodeId,
+        select_replicas: impl Fn() -> F,
+    ) -> Result<Option<WorkingReplicas>, E> {
+        let (membership, times) = (&self.membership, &self.verification_times);
+        let start_time = *times.lock().entry(node_id).or_insert_with(Instant::now);
+        let mut deadline = None;
+        let result = loop {
+            let mut kept = match select_replicas().await {
+                Ok(kept) => kept,
+                Err(error) => break Err(error),
+            };
+            // An earlier release cannot verify on request, so its reported condition counts.
+            let (verifiable_replicas, reported_replicas): (Vec<_>, Vec<_>) = (kept.replicas.iter())
+                .partition(|replica| {
+                    membership.supports_version(replica.node_id, ClusterVersion::V5)
+                });
+            let verified_ids = membership
+                .poll_verifications(verifiable_replicas, start_time)
+                .await;
+            kept.replicas.retain(|replica| {
+                verified_ids.contains(&replica.replica_id) || reported_replicas.contains(replica)
+            });
+            if kept.check_guard(node_id).is_ok() {
+                break Ok(Some(kept.create_guard()));
+            }
+            if Instant::now() >= *deadline.get_or_insert(Instant::now() + VERIFICATION_TIMEOUT) {
+                return Ok(None);
+            }
+            sleep(VERIFICATION_POLL_INTERVAL).await;
+        };
+        times.lock().remove(&node_id);
+        result
     }
 
     async fn require_stored_map(&self, map: &ShardMap, node_id: NodeId) -> Result<()> {

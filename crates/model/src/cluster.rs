@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MapVersion, NodeId, ShardId, TransferId};
 
+/// Part of the error of a forced removal that the client should repeat.
+pub const PENDING_VERIFICATION_TEXT: &str =
+    "the remaining replicas of its shards are still verifying their files";
+
 /// The cluster as the answering node sees it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ClusterInfo {

@@ -77,6 +77,20 @@ impl Replayer {
         Ok(true)
     }
 
+    /// Applies all commands of `log` that follow the store's first checkpoint, or the start of its child.
+    pub async fn apply_log(&mut self, log: OrphanLog) -> Result<()> {
+        let initial_state = (self.replication_state.clone())
+            .map(|replication_state| InitialState::Checkpoint { replication_state });
+        for (id, command) in log.into_commands(initial_state)? {
+            (self.apply_command(id.index, command, Duration::MAX)).await?;
+        }
+        Ok(())
+    }
+
+    pub fn has_cutover(&self) -> bool {
+        self.machine.0.cutover.lock().is_some()
+    }
+
     /// Deletes the points whose id hashes are outside `hashes`.
     pub async fn retain_range(&mut self, hashes: RangeInclusive<u64>) -> Result<()> {
         self.machine.publish_state();
@@ -109,6 +123,7 @@ impl Replayer {
         state.version_offset = SetOnce::new_with(Some(offset));
         state.minimum_map_version = applied.cutover.split_id.0.into();
         state.restore_state = RestoreState::Written.into();
+        self.replication_state = None;
         Ok(CommandFilter::default())
     }
 
@@ -131,11 +146,7 @@ impl Replayer {
 /// Applies all commands of `log` that follow the checkpoint of `store`, committed or not.
 pub async fn replay_log(store: ReplicaStore, log: OrphanLog) -> Result<Replay> {
     let mut replayer = Replayer::new(store).await?;
-    let initial_state = (replayer.replication_state.clone())
-        .map(|replication_state| InitialState::Checkpoint { replication_state });
-    for (id, command) in log.into_commands(initial_state)? {
-        (replayer.apply_command(id.index, command, Duration::MAX)).await?;
-    }
+    replayer.apply_log(log).await?;
     let replay = replayer.write_checkpoint().await?;
     replayer.get_store().close_store().await;
     Ok(replay)

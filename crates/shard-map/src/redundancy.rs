@@ -142,12 +142,55 @@ impl ShardMap {
         }
     }
 
-    /// Whether the shard of `origin`, which a split has replaced, or one of its children was recovered later.
-    fn has_recovered_successor(&self, origin: &ReplicaOrigin) -> bool {
+    /// Returns the shard of `origin`, or else the shards that one or more splits have derived from it.
+    pub fn list_successor_shards(&self, origin: &ReplicaOrigin) -> Vec<GlobalShardId> {
         let key = origin.global_shard_id;
-        self.get_recovery_version(key) > Some(origin.map_version)
-            || (self.iter_child_shards(key))
-                .any(|child| self.get_recovery_version(child.key).is_some())
+        if self.get_shard(key).is_some() {
+            return vec![key];
+        }
+        let descendants = self.collections.values().filter(|collection| {
+            collection.id > key.collection_id
+                && collection.created_version == origin.created_version
+                && collection.name == origin.collection_name
+        });
+        let shards = descendants.filter_map(|collection| {
+            let child_count = collection.config.shard_count / origin.config.shard_count;
+            (collection.shards.chunks(child_count.max(1) as usize)).nth(key.shard_id.0 as usize)
+        });
+        shards.flatten().map(|shard| shard.key).collect()
+    }
+
+    /// Whether the replica of `origin` has an earlier state of the shard, from which no recovery has diverged.
+    pub fn has_earlier_state(&self, origin: &ReplicaOrigin, shard: &Shard) -> bool {
+        origin.cluster_id == self.cluster_id
+            && self.has_ancestor_with_replica(origin)
+            && self.list_successor_shards(origin).contains(&shard.key)
+            && match origin.global_shard_id == shard.key {
+                true => {
+                    origin.restored_version == shard.restored_version
+                        && self.continues_lineage(shard, origin)
+                }
+                false => {
+                    self.get_recovery_version(origin.global_shard_id) <= Some(origin.map_version)
+                        && self.get_recovery_version(shard.key).is_none()
+                }
+            }
+    }
+
+    /// Whether a recovery has given the shard of `origin` a new, empty log. Cluster version 3 shows no other recovery.
+    pub fn has_recreated_shard(&self, origin: &ReplicaOrigin) -> bool {
+        self.get_shard(origin.global_shard_id).is_some_and(|shard| {
+            shard.restored_version.is_none()
+                && (shard.founding_replicas.iter())
+                    .all(|founder| founder.replica_id > origin.replica_id)
+        })
+    }
+
+    /// Whether the shard of `origin`, which a split has replaced, or one of its successors was recovered later.
+    fn has_recovered_successor(&self, origin: &ReplicaOrigin) -> bool {
+        self.get_recovery_version(origin.global_shard_id) > Some(origin.map_version)
+            || (self.list_successor_shards(origin).into_iter())
+                .any(|key| self.get_recovery_version(key).is_some())
     }
 
     fn has_ancestor_with_replica(&self, origin: &ReplicaOrigin) -> bool {

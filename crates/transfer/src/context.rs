@@ -17,7 +17,10 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::{SnapshotSources, split::ChildReport, staging::Staging, write_limits::WriteLimits};
+use crate::{
+    SnapshotSources, garbage::Retirement, split::ChildReport, staging::Staging,
+    write_limits::WriteLimits,
+};
 
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -37,6 +40,8 @@ pub(crate) struct Context {
     pub space_errors: Mutex<BTreeMap<ReplicaId, Error>>,
     /// The running drops for which this node has verified the files of its replica.
     pub verified_drop_ids: Mutex<BTreeSet<TransferId>>,
+    /// The replicas whose supervisors have ended, until their directories are gone.
+    pub retirements: Mutex<BTreeMap<ReplicaId, Retirement>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.
     pub reinstall_permits: Semaphore,
     /// The replicas that are being derived from their parents.

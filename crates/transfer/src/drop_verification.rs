@@ -84,7 +84,7 @@ pub(crate) async fn verify_during_drops(context: &Context, replica: &ShardReplic
 }
 
 /// A file that fails becomes a suspect, which starts its repair and makes the replica `corrupt`.
-async fn verify_files(store: &ReplicaStore) -> Result<()> {
+pub(crate) async fn verify_files(store: &ReplicaStore) -> Result<()> {
     store.scrub_manifest().await?;
     // A file that a compaction replaces meanwhile must not keep its disk space.
     let files = Vec::from_iter(store.list_files().iter().map(Arc::downgrade));

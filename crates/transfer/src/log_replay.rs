@@ -37,15 +37,28 @@ pub struct ShardLog {
     pub segments: BoxStream<'static, Result<Vec<LoggedCommand>>>,
 }
 
-/// Replaces the files of `manifest` in `staging_directory` with those of the returned checkpoint.
-///
-/// The store is opened in a subdirectory, because a manifest in `staging_directory` commits an install.
-/// After an error, the next attempt to stage files removes that subdirectory.
+/// Applies `log` through `replay_in_staging`.
 pub(crate) async fn replay_archived_log(
     storage: Arc<StorageContext>,
     staging_directory: PathBuf,
     manifest: Manifest,
     log: ArchivedLog,
+) -> Result<Arc<Checkpoint>> {
+    let runtime = storage.get_runtime().clone();
+    let apply_commands =
+        async move |replayer: &mut Replayer| apply_logs(&runtime, replayer, log).await;
+    replay_in_staging(storage, staging_directory, manifest, apply_commands).await
+}
+
+/// Replaces the files of `manifest` in `staging_directory` with those of the returned checkpoint.
+///
+/// The store is opened in a subdirectory, because a manifest in `staging_directory` commits an install.
+/// After an error, the next attempt to stage files removes that subdirectory.
+pub(crate) async fn replay_in_staging(
+    storage: Arc<StorageContext>,
+    staging_directory: PathBuf,
+    manifest: Manifest,
+    apply_commands: impl AsyncFnOnce(&mut Replayer) -> Result<Replay>,
 ) -> Result<Arc<Checkpoint>> {
     let (runtime, staging_directory) = (storage.get_runtime(), staging_directory.as_path());
     let directory = staging_directory.join(format!("replay-{:x}", runtime.generate_random_u64()));
@@ -55,14 +68,14 @@ pub(crate) async fn replay_archived_log(
     (disk.write_atomically(&directory.join(MANIFEST_FILE_NAME), manifest.to_bytes())).await?;
 
     let mut replayer = Replayer::new(ReplicaStore::open(&storage, &directory).await?).await?;
-    let result = apply_logs(runtime, &mut replayer, log).await;
+    let result = apply_commands(&mut replayer).await;
     replayer.get_store().close_store().await;
     let Replay {
         command_count,
         checkpoint,
         ..
     } = result?;
-    tracing::info!(command_count, "replayed the archived log");
+    tracing::info!(command_count, "replayed the log");
 
     let files = checkpoint.get_manifest().get_files();
     move_files(runtime, files, &directory, staging_directory).await?;

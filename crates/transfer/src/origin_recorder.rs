@@ -80,6 +80,9 @@ impl<'a> OriginRecorder<'a> {
             && !is_split;
         if self.is_stored_as_only_voter.take() != Some(is_only_voter) {
             self.files.set_only_voter(is_only_voter).await?;
+            if self.context.cluster.load_map().cluster_version < ClusterVersion::V4 {
+                self.files.mark_as_tracked().await?;
+            }
         }
         self.is_stored_as_only_voter = Some(is_only_voter);
 

@@ -69,6 +69,7 @@ impl Reconciler {
             open_errors: Mutex::default(),
             space_errors: Mutex::default(),
             verified_drop_ids: Mutex::default(),
+            retirements: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
             child_reports: Mutex::default(),
@@ -83,6 +84,7 @@ impl Reconciler {
         start_server(&context);
         start_write_limits(&context);
         drop_verification::register_handler(&context);
+        crate::requested_verification::register_handler(&context);
         shard_recovery::register_handler(&context);
         split::register_handler(&context);
         crate::archive_wait::register_handler(&context);

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use crate::{
     context::Context,
     peer::{Target, call_peer},
+    retired_copies::{self, RetiredCopy, collect_retired_copies, set_recovery_source},
     staging::Staging,
 };
 
@@ -62,10 +63,13 @@ struct Survivor {
 struct Plan {
     shard: Arc<Shard>,
     source: RecoverySource,
+    /// The files from which the founder of `RecoverySource::Empty` starts.
+    retired_copy: Option<RetiredCopy>,
     lost_node_ids: Vec<NodeId>,
 }
 
 pub(crate) fn register_handler(context: &Arc<Context>) {
+    retired_copies::register_handlers(context);
     let handler = context.clone();
     context
         .transport
@@ -149,7 +153,9 @@ pub(crate) async fn recover_shard(
             // The survivors are finishing their children.
             Err(Error::Unavailable(_)) if !backoff.is_expired() => backoff.wait_for_retry().await,
             result => {
-                let mut outcome = result?;
+                let mut outcome = result.map_err(|error| {
+                    describe_partial_effect(error, "recovered the shard that was split")
+                })?;
                 outcome
                     .removed_node_ids
                     .extend(parent_outcome.removed_node_ids);
@@ -158,6 +164,16 @@ pub(crate) async fn recover_shard(
                 return Ok(outcome);
             }
         }
+    }
+}
+
+/// Only a request without an effect may be refused.
+fn describe_partial_effect(error: Error, effect: &str) -> Error {
+    match error {
+        Error::InvalidInput(cause) => {
+            Error::UnknownOutcome(format!("{cause}. The request has already {effect}"))
+        }
+        error => error,
     }
 }
 
@@ -185,7 +201,10 @@ async fn recover_group(
     cluster
         .submit_command(Command::RemoveLostNodes(first_plan.lost_node_ids.clone()))
         .await?;
-    let plan = plan_recovery(context, global_shard_id, source_node_id).await?;
+    let plan =
+        (plan_recovery(context, global_shard_id, source_node_id).await).map_err(|error| {
+            describe_partial_effect(error, "removed the unreachable peers of the shard")
+        })?;
     if !plan
         .lost_node_ids
         .iter()
@@ -199,7 +218,10 @@ async fn recover_group(
     tracing::warn!(shard_key = %global_shard_id, "the recovery {}", plan.describe_effects());
     let source_node_id = match &plan.source {
         RecoverySource::Survivors(replicas) => Some(replicas[0].node_id),
-        RecoverySource::Empty(_) => None,
+        &RecoverySource::Empty(node_id) => {
+            set_recovery_source(context, node_id, global_shard_id, plan.retired_copy).await?;
+            plan.retired_copy.map(|_| node_id)
+        }
     };
     let command = Command::RecoverShard {
         expected_shard: plan.shard,
@@ -240,7 +262,8 @@ async fn plan_recovery(
                 .is_reachable
         });
 
-    let (mut survivors, mut is_leader_known) = (Vec::new(), false);
+    let (mut survivors, mut unopened_members, mut is_leader_known) =
+        (Vec::new(), Vec::new(), false);
     for member @ Replica {
         replica_id,
         node_id,
@@ -266,14 +289,25 @@ async fn plan_recovery(
                 });
                 is_leader_known |= has_leader;
             }
-            // A recovery deletes the replicas that it excludes, and this may be the best copy.
-            ReplicaCondition::NotOpen => {
-                return Err(Error::Unavailable(format!(
-                    "Peer {node_id} has files of shard {shard_id} that are still loading or are corrupt. \
-                     To recover without them, move replicas/{replica_id} out of its data directory"
-                )));
-            }
+            ReplicaCondition::NotOpen => unopened_members.push(member),
             ReplicaCondition::NoFiles => {}
+        }
+    }
+    let retired_copies = match survivors.is_empty() {
+        true => collect_retired_copies(context, &map, global_shard_id).await?,
+        false => Vec::new(),
+    };
+    for Replica {
+        replica_id,
+        node_id,
+    } in unopened_members
+    {
+        // This may be the best copy, unless its parent has the same points.
+        if (retired_copies.iter()).all(|(copy, _)| copy.unfinished_child_id != Some(replica_id)) {
+            return Err(Error::Unavailable(format!(
+                "Peer {node_id} has files of shard {shard_id} that are still loading or are corrupt. \
+                 To recover without them, move replicas/{replica_id} out of its data directory"
+            )));
         }
     }
     survivors.sort_by_key(|survivor| Reverse((survivor.log.last_id, survivor.is_voter)));
@@ -289,8 +323,16 @@ async fn plan_recovery(
         )));
     }
 
-    let source = match select_source(&survivors, source_node_id)? {
-        None => RecoverySource::Empty(select_founder(context, &map)),
+    let selected_copy = (retired_copies.into_iter())
+        .filter(|&(_, node_id)| source_node_id.is_none_or(|id| id == node_id))
+        .max();
+    let source = match select_source(
+        &survivors,
+        source_node_id.filter(|_| selected_copy.is_none()),
+    )? {
+        None => RecoverySource::Empty(
+            selected_copy.map_or_else(|| select_founder(context, &map), |(_, node_id)| node_id),
+        ),
         Some(best) => {
             // No voter may have applied an entry that the next leader lacks. Two further voters could
             // elect without `best`, and only a log that ends in the same term is a prefix of its log.
@@ -308,6 +350,7 @@ async fn plan_recovery(
     Ok(Plan {
         shard,
         source,
+        retired_copy: selected_copy.map(|(copy, _)| copy),
         lost_node_ids: lost_members.iter().map(|member| member.node_id).collect(),
     })
 }
@@ -368,9 +411,14 @@ impl Plan {
                 "continues shard {shard_id} from peer {}, loses the writes that this peer lacks",
                 replicas[0].node_id
             ),
-            RecoverySource::Empty(_) => {
-                format!("recreates shard {shard_id} empty, loses all its points")
-            }
+            RecoverySource::Empty(node_id) => match self.retired_copy {
+                Some(copy) => format!(
+                    "continues shard {shard_id} from the former replica {} on peer {node_id}, loses \
+                     the writes that this replica lacks",
+                    copy.replica_id
+                ),
+                None => format!("recreates shard {shard_id} empty, loses all its points"),
+            },
         };
         let lost_ids: Vec<_> = self.lost_node_ids.iter().map(NodeId::to_string).collect();
         format!(

@@ -14,11 +14,12 @@ use crate::{
     context::Context,
     cutover::{follow_map, prepare_cutover},
     drop_verification::verify_during_drops,
-    garbage::wait_for_deletion_version,
+    garbage::{wait_for_deletion_version, wait_for_retirement},
     installer::{Installer, find_running_transfer},
     origin_recorder::OriginRecorder,
     peer::Target,
     repair::{repair_files, repair_records},
+    retired_copies::install_retired_copy,
     split::{ChildBuilder, complete_cutover},
     staging::Staging,
     unlogged_transfers::detect_unlogged_transfers,
@@ -70,17 +71,12 @@ impl Supervisor {
     pub async fn supervise_replica(mut self) {
         let (cluster, global_shard_id, member) =
             (self.context.cluster.clone(), self.shard.key, self.member);
-        let is_retired = |map: &ShardMap| {
-            map.get_shard(global_shard_id)
-                .and_then(|shard| shard.find_member(member.node_id))
-                != Some(member)
-                && (map.iter_preparing_founders()).all(|(.., founder)| founder != member)
-        };
-        tokio::select! {
+        let retirement = tokio::select! {
             biased;
-            _ = cluster.wait_for_map(is_retired) => {}
+            retirement = wait_for_retirement(&cluster, global_shard_id, member) => retirement,
             never = self.maintain_replica() => match never {},
-        }
+        };
+        (self.context.retirements.lock()).insert(member.replica_id, retirement);
         self.child_builder.stop_child().await;
         let replica = self.running_replica.clone();
         self.stop_replica().await;
@@ -166,8 +162,12 @@ impl Supervisor {
         let directory = self.staging.get_replica_directory();
         let store = match ReplicaStore::open(storage, directory).await {
             Err(Error::NotFound(_)) if self.is_empty_founder().await? => {
-                let schema = self.collection.get_founding_vectors();
-                ShardReplica::create_founding_store(storage, directory, schema).await?
+                if install_retired_copy(&self.context, &self.staging, self.shard.key).await? {
+                    ReplicaStore::open(storage, directory).await?
+                } else {
+                    let schema = self.collection.get_founding_vectors();
+                    ShardReplica::create_founding_store(storage, directory, schema).await?
+                }
             }
             result => result?,
         };

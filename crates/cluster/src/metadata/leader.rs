@@ -11,12 +11,12 @@ use std::{
 use arc_swap::ArcSwapOption;
 use liveshard_model::{ClusterVersion, MapVersion, NodeId};
 use liveshard_replication::{Group, ProposeError, Replication, RequestId};
-use liveshard_shard_map::{Command, Replica};
+use liveshard_shard_map::{Command, Replica, apply_command};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Mutex, oneshot},
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 use super::{
@@ -32,6 +32,8 @@ use crate::{
 };
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the wait for another removal, and that for the change of the node majority.
+const REMOVAL_STEP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The request may be sent again, preferably to `leader`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,6 +114,8 @@ pub(crate) struct Voter {
     pub unrecorded_deletion_version: Arc<AtomicU64>,
     /// Held from the check of a guarded removal until its commit.
     pub removal_lock: Mutex<()>,
+    /// The node that the holder of `removal_lock` is about to remove.
+    pub uncounted_node_id: parking_lot::Mutex<Option<NodeId>>,
 }
 
 pub(super) type VoterSlot = Arc<ArcSwapOption<Voter>>;
@@ -174,18 +178,31 @@ fn register_leader_handler<R, T, F>(
 }
 
 impl Voter {
-    /// Commits one removal at a time, each once the node majority has stored the previous one. Two
-    /// maps that differ by several nodes can have disjoint node majorities (G7).
+    /// Commits one removal at a time, each once the node majority has stored the previous one and the
+    /// node no longer counts. Two maps with different counted nodes can have disjoint majorities (G7).
     async fn serve_removal(
         &self,
         node_id: NodeId,
         request: SubmitCommand,
     ) -> Result<CommandOutcome, Refusal> {
-        let _guard = self.removal_lock.lock().await;
+        let _guard = (timeout(REMOVAL_STEP_TIMEOUT, self.removal_lock.lock()).await)
+            .map_err(|_| Refusal::new("another removal is in progress"))?;
         let term = self.confirm_version().await?.term;
         let map = self.membership.store.load_received_map();
         if map.is_staying(node_id) && !is_stored_by_node_majority(&self.membership, &map).await {
             return Err(Refusal::new(NO_MAJORITY_REASON));
+        }
+        let _exclusion = scopeguard::guard((), |()| *self.uncounted_node_id.lock() = None);
+        // A removal that its guard refuses changes nothing.
+        if map.is_staying(node_id) && apply_command(&map, &request.command).is_ok() {
+            *self.uncounted_node_id.lock() = Some(node_id);
+            let mut maps = self.membership.store.subscribe_received_map();
+            let change = wait_for_map(&mut maps, |map| !map.is_node_counted(node_id));
+            timeout(REMOVAL_STEP_TIMEOUT, change).await.map_err(|_| {
+                Refusal::new(format!(
+                    "no node majority has agreed to stop counting peer {node_id}"
+                ))
+            })?;
         }
         if self.group.get_status().term != term {
             return Err(Refusal::new("its term has changed"));

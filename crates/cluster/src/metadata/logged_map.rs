@@ -1,15 +1,30 @@
 //! Replays the metadata log of a survivor. Without a quorum, a restarted voter cannot tell which of
 //! its entries are committed, so it applies none of them.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
-use liveshard_model::NodeId;
+use futures::future::join_all;
+use liveshard_model::{ClusterVersion, MapVersion, NodeId, Result};
 use liveshard_replication::{LogId, LogSummary};
 use liveshard_shard_map::{Command, ShardMap, apply_command};
+use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use super::Checkpoint;
-use crate::Cluster;
+use super::{Checkpoint, recovery::InspectLogs};
+use crate::{Cluster, Membership};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the map that the whole metadata log produces, if it is above this version. Since protocol version 5.
+#[derive(Serialize, Deserialize)]
+struct FetchLoggedMap(MapVersion);
+
+impl Rpc for FetchLoggedMap {
+    const NAME: &'static str = "cluster.fetch_logged_map";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<Option<Arc<ShardMap>>>;
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct LoggedMap {
@@ -24,7 +39,55 @@ struct StoredLog {
     commands: Vec<(LogId, Command)>,
 }
 
+impl Membership {
+    /// Returns the distinct maps above `map` that the logs of the reachable metadata replicas produce. Each
+    /// committed command is in one of them. Returns `None` unless a majority of the voters has answered.
+    pub(crate) async fn collect_logged_maps(
+        &self,
+        map: &Arc<ShardMap>,
+    ) -> Option<Vec<Arc<ShardMap>>> {
+        let mut members = Vec::from_iter(map.metadata_group.iter_members());
+        members.retain(|member| self.is_reachable(member.node_id));
+        let calls = (members.iter())
+            .map(|member| timeout(CALL_TIMEOUT, self.fetch_logged_map(member.node_id, map)));
+        let (mut logged_maps, mut voter_count) = (Vec::new(), 0);
+        for (member, response) in members.iter().zip(join_all(calls).await) {
+            if let Ok(Some(logged_map)) = response {
+                voter_count += usize::from(map.metadata_group.voters.contains(member));
+                logged_maps.extend(logged_map.filter(|map| !logged_maps.contains(map)));
+            }
+        }
+        (2 * voter_count > map.metadata_group.voters.len()).then_some(logged_maps)
+    }
+
+    /// The outer `None` is a failure.
+    async fn fetch_logged_map(
+        &self,
+        node_id: NodeId,
+        map: &Arc<ShardMap>,
+    ) -> Option<Option<Arc<ShardMap>>> {
+        if self.supports_version(node_id, ClusterVersion::V5) {
+            let request = FetchLoggedMap(map.version);
+            return self.transport.call(node_id, &request).await.ok()?.ok();
+        }
+        let request = InspectLogs {
+            committed_map: map.clone(),
+            survivor_logs: Vec::new(),
+        };
+        let (_, logged_map) = self.transport.call(node_id, &request).await.ok()?.ok()?;
+        Some(logged_map.map(|logged_map| logged_map.map))
+    }
+}
+
 impl Cluster {
+    pub(crate) fn register_logged_map_handler(&self) {
+        let cluster = self.clone();
+        (self.membership.transport).register_handler(move |_, FetchLoggedMap(version)| {
+            let cluster = cluster.clone();
+            async move { Ok((cluster.replay_whole_log().await?).filter(|map| map.version > version)) }
+        });
+    }
+
     /// Returns the last successor of `committed_map` that the local metadata log produces.
     pub(super) async fn read_logged_map(
         &self,

@@ -22,10 +22,11 @@ use tokio::{
 };
 
 use super::{Checkpoint, METADATA_TIMEOUT, find_absent_majority, logged_map::LoggedMap};
-use crate::{Cluster, log_damage::LogDamage};
+use crate::{Cluster, Membership, log_damage::LogDamage};
 
 /// Lets a node that has just started connect to its peers, and lets the survivors exchange maps.
 const CONNECT_DELAY: Duration = Duration::from_secs(1);
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = METADATA_TIMEOUT.saturating_mul(3);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +53,7 @@ impl Rpc for RecoverMetadata {
 struct InspectSurvivor;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Survivor {
+pub(super) struct Survivor {
     node_id: NodeId,
     map: Arc<ShardMap>,
     reachable_ids: BTreeSet<NodeId>,
@@ -111,15 +112,33 @@ impl Rpc for SummarizeMetadataLog {
 
 /// Fails while a shard replica of the node cannot report its configuration.
 #[derive(Serialize, Deserialize)]
-struct InspectLogs {
-    committed_map: Arc<ShardMap>,
-    survivor_logs: Vec<LogSummary>,
+pub(super) struct InspectLogs {
+    pub committed_map: Arc<ShardMap>,
+    pub survivor_logs: Vec<LogSummary>,
 }
 
 impl Rpc for InspectLogs {
     const NAME: &'static str = "cluster.inspect_logs";
     const CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<(Survivor, Option<LoggedMap>)>;
+}
+
+impl Membership {
+    /// Returns the shards whose replicas are open on `node_id`. Every supported release answers.
+    pub(crate) async fn fetch_open_shards(
+        &self,
+        node_id: NodeId,
+    ) -> Option<BTreeSet<GlobalShardId>> {
+        let call = self.transport.call(node_id, &InspectSurvivor);
+        let survivor = timeout(INSPECTION_TIMEOUT, call).await.ok()?.ok()?;
+        Some(
+            survivor
+                .configurations
+                .iter()
+                .map(|(key, ..)| *key)
+                .collect(),
+        )
+    }
 }
 
 impl Cluster {

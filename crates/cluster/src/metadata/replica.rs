@@ -232,6 +232,7 @@ impl ReplicaHost {
             is_raising_version: false.into(),
             unrecorded_deletion_version,
             removal_lock: Default::default(),
+            uncounted_node_id: Default::default(),
         })
     }
 

@@ -1,6 +1,6 @@
 //! Tells operators for which nodes restarted replicas wait (G8), and how to end each wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use itertools::Itertools;
@@ -89,7 +89,11 @@ impl Cluster {
             true => None,
             false => self.collect_removal_risks(&map).await,
         };
+        // A voter stops reporting a wait once it has accepted the removal. The other nodes wait for its
+        // commit, so the remaining waits of voters come first.
+        let is_voter = |&node_id: &NodeId| map.metadata_group.find_member(node_id).is_some();
         let peer_waits = (waiting_ids.into_iter())
+            .sorted_by_key(|(_, node_ids)| !node_ids.iter().any(is_voter))
             .map(|(peer, node_ids)| self.describe_wait(&map, risks.as_ref(), peer, node_ids));
         (damaged_ids.into_iter())
             .filter_map(|(damage, node_ids)| describe_damage(&map, damage, node_ids))
@@ -98,7 +102,7 @@ impl Cluster {
     }
 
     /// Returns `None` if too few metadata voters are reachable to commit a removal.
-    async fn collect_removal_risks<'a>(&self, map: &'a ShardMap) -> Option<RemovalRisks<'a>> {
+    async fn collect_removal_risks<'a>(&self, map: &'a Arc<ShardMap>) -> Option<RemovalRisks<'a>> {
         let (voter_sets, info) =
             tokio::join!(self.collect_voter_sets(map), self.get_cluster_info());
         if find_absent_majority(&voter_sets, |id| self.is_node_reachable(id)).is_some() {

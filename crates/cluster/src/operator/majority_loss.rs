@@ -1,5 +1,7 @@
 //! Tells operators why a node has no node majority (G7), and how to regain it.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 use liveshard_model::MajorityLoss;
 use liveshard_shard_map::ShardMap;
@@ -9,7 +11,7 @@ use crate::{Membership, removals::RemovalRisks};
 /// Prefers the removal of a node that no shard needs.
 pub(super) async fn describe_loss(
     membership: &Membership,
-    map: &ShardMap,
+    map: &Arc<ShardMap>,
     has_metadata_leader: bool,
 ) -> MajorityLoss {
     let unreachable_peer_ids = (map.nodes.keys().copied())

@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use liveshard_model::{ClusterOperation, ClusterOverview, NodeId, NodeOverview};
+use liveshard_model::{
+    ClusterOperation, ClusterOverview, NodeId, NodeOverview, PENDING_VERIFICATION_TEXT,
+};
 use liveshard_runtime::Backoff;
 use reqwest::Method;
 use serde_json::Value;
@@ -231,12 +233,21 @@ async fn remove_peers(
         "--url is one of the peers to remove; repeat the command with the --url of a node that remains"
     );
     for peer_id in peer_ids {
-        let request = client.build_request(
-            Method::DELETE,
-            &["cluster", "peer", &peer_id.to_string()],
-            &[("force", is_forced.to_string())],
-        )?;
-        client.send_idempotent_request::<Value>(request).await?;
+        loop {
+            let request = client.build_request(
+                Method::DELETE,
+                &["cluster", "peer", &peer_id.to_string()],
+                &[("force", is_forced.to_string())],
+            )?;
+            match client.send_idempotent_request::<Value>(request).await {
+                Ok(_) => break,
+                // The server has waited for some seconds, and large replicas take minutes.
+                Err(error) if format!("{error:#}").contains(PENDING_VERIFICATION_TEXT) => {
+                    eprintln!("Waiting to remove peer {peer_id}: {PENDING_VERIFICATION_TEXT}.");
+                }
+                Err(error) => return Err(error),
+            }
+        }
     }
     Ok(())
 }

@@ -15,6 +15,17 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkingReplicas(BTreeSet<ReplicaId>);
 
+impl FromIterator<Replica> for WorkingReplicas {
+    fn from_iter<T: IntoIterator<Item = Replica>>(replicas: T) -> Self {
+        Self(
+            replicas
+                .into_iter()
+                .map(|replica| replica.replica_id)
+                .collect(),
+        )
+    }
+}
+
 impl WorkingReplicas {
     /// Selects among the other voters of the shards of `removed_ids`.
     pub fn from_map(

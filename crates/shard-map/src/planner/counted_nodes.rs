@@ -55,7 +55,13 @@ impl Planner<'_> {
             .map(|replica| replica.node_id)
             .collect();
         node_ids.retain(|&id| self.map.is_node_counted(id) || self.is_reachable(id));
+        node_ids.retain(|&id| self.may_count(id));
         self.add_spare_nodes(&node_ids)
+    }
+
+    /// The removal of a counted node would change the count without a joint majority.
+    fn may_count(&self, node_id: NodeId) -> bool {
+        self.map.is_staying(node_id) && self.observations.uncounted_node_id != Some(node_id)
     }
 
     /// Returns `node_ids` and the fewest other active nodes with which no rack is critical and no split
@@ -63,7 +69,7 @@ impl Planner<'_> {
     fn add_spare_nodes(&self, node_ids: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let spare_ids = (self.map.nodes.values())
             .filter(|node| node.state == NodeState::Active && self.is_reachable(node.id))
-            .filter(|node| !node_ids.contains(&node.id))
+            .filter(|node| !node_ids.contains(&node.id) && self.may_count(node.id))
             .sorted_by_key(|node| !node.is_counted_in_majority)
             .map(|node| node.id)
             .collect_vec();

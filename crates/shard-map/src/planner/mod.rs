@@ -63,6 +63,8 @@ pub struct Observations {
     /// A map version that each node has stored durably. A node that is absent here is assumed to have
     /// the current one.
     pub map_versions: BTreeMap<NodeId, MapVersion>,
+    /// The node whose removal waits until it no longer counts toward the node majority.
+    pub uncounted_node_id: Option<NodeId>,
     /// The time since a node last joined, or since the controller started if that is shorter.
     pub time_since_last_join: Duration,
 }

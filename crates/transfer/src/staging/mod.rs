@@ -72,7 +72,10 @@ pub(crate) async fn list_stored_replicas(
 }
 
 /// A missing `directory` has no names.
-async fn list_names(runtime: &Runtime, directory: &Path) -> io::Result<BTreeSet<String>> {
+pub(crate) async fn list_names(
+    runtime: &Runtime,
+    directory: &Path,
+) -> io::Result<BTreeSet<String>> {
     match runtime.get_disk().list_directory(directory).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
         entries => Ok(entries?.into_iter().map(|entry| entry.name).collect()),

@@ -541,6 +541,38 @@ fn split_that_loses_its_majority_can_be_recovered() {
     }
 }
 
+/// At the last step, the survivor has the cutover, and only the logs of its children have the last writes.
+#[test]
+fn recovery_continues_from_the_parent_of_a_survivor_that_has_missed_the_end_of_the_split() {
+    for name in [
+        "split.start_group",
+        "split.finish_child",
+        "split.save_child",
+    ] {
+        Layout::new(9, 1).run_scenario(async |scenario| {
+            let [first, second, survivor] = scenario.get_replica_hosts();
+            scenario.workload.stop_clients().await;
+            let probe = Probe::hold_on_hosts([&survivor], name);
+            start_split(scenario, 2).await;
+            probe.wait_for_hits(1).await;
+            if name != "split.start_group" {
+                wait_for_condition(|| is_switched(scenario)).await;
+                scenario.upsert_scripted_keys(&first).await.unwrap();
+                sleep_seconds(1.0).await;
+            }
+            survivor.machine.kill_process();
+            drop(probe);
+            wait_for_condition(|| scenario.load_latest_map().splits.is_empty()).await;
+            first.machine.kill_process();
+            second.machine.kill_process();
+            survivor.restart_process();
+            sleep_seconds(5.0).await;
+            recover_lost_shards(scenario, &survivor).await;
+            scenario.end_outage().await;
+        });
+    }
+}
+
 #[test]
 fn coordinator_that_has_missed_the_switch_returns_no_stale_result() {
     Layout::new(4, 1).run_scenario(async |scenario| {

@@ -1,5 +1,6 @@
 //! The overview names the nodes for which restarted replicas wait, and a remedy (G8).
 
+use itertools::Itertools;
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_model::{ClusterVersion, DiskWait, Error, OperatorService, Service};
 use liveshard_simulator::wait_until;
@@ -270,5 +271,35 @@ fn proposed_removal_ends_the_wait_after_an_uncached_upgrade() {
         sleep(10 * GUARANTEE_TIMEOUT).await;
         run_proposed_removals(&cluster.get_host(0), 1).await;
         workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn first_command_is_not_the_removal_that_the_voters_have_accepted() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 6).await;
+        // The node without a vote then waits for every other one.
+        let workload = load_collection(&cluster, 6).await;
+        let map = cluster.load_latest_map();
+        let voter_ids = map.metadata_group.voters.iter().map(|voter| voter.node_id);
+        let lost_ids = voter_ids.sorted().take(2).collect_vec();
+        let mut survivors = cluster.list_hosts();
+        survivors.retain(|host| !lost_ids.contains(&host.get_node_id()));
+        reboot_cluster(&cluster, &survivors).await;
+        for expected_id in lost_ids {
+            let wait = fetch_waits(&survivors[0]).await.remove(0);
+            assert_eq!(
+                wait.remedy.unwrap().command,
+                format!("liveshard remove {expected_id} --force")
+            );
+            drop(
+                survivors[0]
+                    .run_request(async move |node| node.remove_node(expected_id, true).await)
+                    .await,
+            );
+            sleep(GUARANTEE_TIMEOUT).await;
+        }
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        old_disk::write_key(&workload, &survivors[0]).await;
     });
 }

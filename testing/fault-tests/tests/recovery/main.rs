@@ -41,6 +41,7 @@ mod truncated_wal;
 mod uncached_joins;
 mod unknown_voters;
 mod unstored_maps;
+mod verified_copies;
 
 use std::ops::Range;
 

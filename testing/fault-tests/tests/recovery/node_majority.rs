@@ -445,3 +445,69 @@ fn second_split_does_not_postpone_the_refusal_of_the_minority() {
         });
     }
 }
+
+/// Returns the hosts of a cluster of seven: three metadata voters with the leader first, and the others
+/// with those that have no vote last. All count toward the node majority.
+async fn start_seven_counted_hosts(simulation: &Simulation) -> (TestCluster, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, 7).await;
+    Workload::create_collection(&cluster, NAME, 7, 3).await;
+    cluster.wait_for_convergence().await;
+    let (map, mut hosts) = (cluster.load_latest_map(), cluster.list_hosts());
+    let overview = hosts[0].run_request(async |node| node.get_overview().await);
+    let leader_id = overview.await.unwrap().metadata_leader_id;
+    hosts.sort_by_key(|host| {
+        let node_id = host.get_node_id();
+        (
+            map.metadata_group.find_member(node_id).is_none(),
+            Some(node_id) != leader_id,
+        )
+    });
+    (cluster, hosts)
+}
+
+#[test]
+fn partition_during_a_removal_leaves_one_node_majority() {
+    for delay_ms in (50..2000).step_by(150) {
+        run_simulation(1, async |simulation| {
+            let (_cluster, hosts) = start_seven_counted_hosts(&simulation).await;
+            for host in &hosts {
+                host.machine.get_disk().set_sync_latency_ms(100..=100);
+            }
+            let node_id = hosts[6].get_node_id();
+            let removal =
+                hosts[0].run_request(async move |node| node.remove_node(node_id, true).await);
+            let split_network = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                (simulation.get_network())
+                    .isolate_nodes(hosts[..3].iter().map(|host| &host.machine));
+            };
+            let (result, ()) = tokio::join!(removal, split_network);
+            sleep(5 * GUARANTEE_TIMEOUT).await;
+            let mut majority_count = 0;
+            for host in [&hosts[0], &hosts[3]] {
+                let check = host.run_request(async |node| {
+                    node.get_cluster().unwrap().require_node_majority().await
+                });
+                majority_count += usize::from(check.await.is_ok());
+            }
+            assert!(majority_count <= 1, "delay_ms {delay_ms}: {result:?}");
+        });
+    }
+}
+
+#[test]
+fn minority_with_a_metadata_quorum_drains_no_node() {
+    run_seeds(async |simulation| {
+        let (cluster, hosts) = start_seven_counted_hosts(&simulation).await;
+        (simulation.get_network()).isolate_nodes(hosts[..3].iter().map(|host| &host.machine));
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let node_id = hosts[6].get_node_id();
+        let drain =
+            hosts[0].run_request(async move |node| node.set_node_draining(node_id, true).await);
+        assert_error_contains(drain.await, "cannot reach a majority");
+        assert_eq!(
+            cluster.load_latest_map().nodes[&node_id].state,
+            liveshard_shard_map::NodeState::Active
+        );
+    });
+}

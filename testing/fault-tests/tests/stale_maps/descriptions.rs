@@ -3,6 +3,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use liveshard_fault_tests::{Host, TestCluster, Workload, use_five_racks};
 use liveshard_model::*;
+use liveshard_shard_map::Command;
 use liveshard_simulator::run_simulation;
 use tokio::time::sleep;
 
@@ -117,8 +118,20 @@ fn collection_that_is_deleted_during_its_description_is_not_red() {
 
 #[test]
 fn stale_node_describes_no_outdated_parameter() {
+    check_stale_description(ClusterVersion::LATEST);
+}
+
+#[test]
+fn stale_node_describes_no_outdated_parameter_at_version_3() {
+    check_stale_description(ClusterVersion::V3);
+}
+
+fn check_stale_description(version: ClusterVersion) {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation, 3).await;
+        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+            options.cluster.max_cluster_version = version;
+        })
+        .await;
         Workload::create_collection(&cluster, "products", 2, 3).await;
         cluster.wait_for_convergence().await;
         let (host, stale_host) = (cluster.get_host(0), cluster.get_host(2));
@@ -148,16 +161,17 @@ fn stale_node_describes_no_outdated_parameter() {
 
 #[test]
 fn concurrent_removals_leave_no_node_majority_with_outdated_parameters() {
-    check_description_after_removals(12);
+    check_description_after_removals(12, true);
 }
 
 #[test]
 fn tie_after_a_removal_acknowledges_no_parameter_update() {
-    check_description_after_removals(11);
+    check_description_after_removals(11, false);
 }
 
-/// Removes five nodes while a split separates the five voters from all other nodes.
-fn check_description_after_removals(host_count: usize) {
+/// Removes five nodes while a split separates the five voters from all other nodes. Unless `is_guarded`,
+/// removes one and changes the count at once, as a recovery or a metadata leader of release 0.4.0 does.
+fn check_description_after_removals(host_count: usize, is_guarded: bool) {
     run_simulation(1, async |simulation| {
         let cluster =
             TestCluster::start_with_options(&simulation, host_count, use_five_racks).await;
@@ -180,28 +194,34 @@ fn check_description_after_removals(host_count: usize) {
         };
         cluster.wait_for_convergence().await;
 
-        // Each removal passes its check before the split, and commits after it.
+        // Each removal passes its check before the split, and its first command commits after it.
         for voter in &voters {
             voter.machine.get_disk().set_sync_latency_ms(300..=300);
         }
         let removed_hosts = stale_hosts
             .iter()
             .filter(|host| host.index != holder.index)
-            .take(5);
+            .take(if is_guarded { 5 } else { 1 });
         let removals = join_all(removed_hosts.map(|host| {
             let node_id = host.get_node_id();
-            voters[0].run_request(async move |node| node.remove_node(node_id, true).await)
+            voters[0].run_request(async move |node| match is_guarded {
+                true => node.remove_node(node_id, true).await,
+                false => {
+                    let command = Command::RemoveNode {
+                        node_id,
+                        force: true,
+                    };
+                    (node.get_cluster().unwrap().submit_command(command).await).map(drop)
+                }
+            })
         }));
         let split_network = async {
             sleep(Duration::from_millis(150)).await;
             (simulation.get_network()).isolate_nodes(stale_hosts.iter().map(|host| &host.machine));
         };
-        assert!(
-            tokio::join!(removals, split_network)
-                .0
-                .iter()
-                .any(Result::is_ok)
-        );
+        let (results, ()) = tokio::join!(removals, split_network);
+        let map = voters[0].load_map().unwrap();
+        assert!(results.iter().any(Result::is_ok) || map.find_majority_change_version().is_some());
         sleep(Duration::from_secs(10)).await;
 
         let update = UpdateCollection {

@@ -1,0 +1,269 @@
+//! A removal or a deletion proceeds only if verified copies remain, in every map that may commit.
+
+use std::{path::PathBuf, time::Duration};
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_write_request};
+use liveshard_history::Write;
+use liveshard_model::{ClusterVersion, Error, NodeId, PENDING_VERIFICATION_TEXT, Result, Service};
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::{
+    corrupt_wal::corrupt_wal,
+    corruption::{corrupt_files_with_magic, start_cluster},
+    disk_waits::fetch_waits,
+    lost_nodes::{assert_recovery_is_required, recover_without_node},
+    majority_loss::stop_hosts,
+    *,
+};
+
+const NO_SCRUB: Duration = Duration::ZERO;
+
+async fn remove_by_force(host: &Host, node_id: NodeId) -> Result<()> {
+    (host.run_request(async move |node| node.remove_node(node_id, true).await)).await
+}
+
+async fn assert_wait_requires_recovery(host: &Host, node_id: NodeId, expected_reason: &str) {
+    let mut waits = fetch_waits(host).await.into_iter();
+    let wait = waits.find(|wait| wait.awaited_peer_id == Some(node_id));
+    assert_recovery_is_required(host, node_id, wait.unwrap().remedy, expected_reason).await;
+}
+
+#[test]
+fn only_replica_that_no_cached_map_has_prevents_a_removal() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        load_collection(&cluster, 3).await;
+        // The third host then has the fewest replicas, and gets the next one.
+        Workload::create_collection(&cluster, "pair", 1, 2).await;
+        let survivors = cluster.list_first_shard_hosts("pair");
+        sleep(GUARANTEE_TIMEOUT).await;
+        let cache_writes = Vec::from_iter(
+            (survivors.iter())
+                .map(|host| (host.machine.get_failpoints()).hold_failpoint("cluster.cache_map")),
+        );
+        let workload = Workload::create_collection(&cluster, "single", 1, 1).await;
+        workload.load_static_points(10).await;
+        let holder = cluster.list_first_shard_hosts("single").remove(0);
+        assert!(survivors.iter().all(|host| host.index != holder.index));
+        stop_hosts(&cluster.list_hosts()).await;
+        drop(cache_writes);
+        survivors.iter().for_each(Host::restart_process);
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        assert!(
+            survivors[0]
+                .load_map()
+                .unwrap()
+                .resolve_name("single")
+                .is_none()
+        );
+
+        assert_wait_requires_recovery(&survivors[0], holder.get_node_id(), "`single`").await;
+        holder.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn waiting_voters_do_not_complete_a_removal_that_its_guard_refuses() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        load_collection(&cluster, 3).await;
+        let group = cluster.load_latest_map().metadata_group.clone();
+        let (voters, others): (Vec<_>, Vec<_>) = (cluster.list_hosts().into_iter())
+            .partition(|host| group.find_member(host.get_node_id()).is_some());
+        let (coordinator, node_id) = (others[0].clone(), voters[2].get_node_id());
+        let submission =
+            (coordinator.machine.get_failpoints()).hold_failpoint("cluster.submit_removal");
+        voters[2].machine.kill_process();
+        let removal = cluster.spawn_task(async move {
+            sleep(GUARANTEE_TIMEOUT).await;
+            remove_by_force(&coordinator, node_id).await
+        });
+        submission.wait_for_hits(1).await;
+        voters[2].restart_process();
+        cluster.wait_for_convergence().await;
+        let workload = Workload::create_collection(&cluster, "single", 8, 1).await;
+        workload.load_static_points(50).await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        stop_hosts(&voters).await;
+        voters[..2].iter().for_each(Host::restart_process);
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+
+        drop(submission);
+        assert_error_contains(removal.await, "Cannot remove peer");
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        assert!(cluster.load_latest_map().is_staying(node_id));
+        voters[2].restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn damage_that_no_read_has_found_prevents_a_removal() {
+    for is_running in [false, true] {
+        run_seeds(async |simulation| {
+            let (cluster, workload) = start_cluster(&simulation, 3, NO_SCRUB).await;
+            let hosts = cluster.list_hosts();
+            let node_id = hosts[2].get_node_id();
+            let mut repairs = Vec::new();
+            for host in &hosts[..2] {
+                repairs.extend(
+                    ["transfer.restore_chunk", "transfer.fetch_manifest"]
+                        .map(|name| host.machine.get_failpoints().hold_failpoint(name)),
+                );
+                corrupt_files_with_magic(host, b"LSRECORD");
+            }
+            if !is_running {
+                stop_hosts(&hosts[2..]).await;
+            }
+            let result = remove_by_force(&hosts[0], node_id).await;
+            assert!(matches!(result, Err(Error::InvalidInput(_))), "{result:?}");
+            drop(repairs);
+            hosts[2].restart_process();
+            workload.finish_and_check().await;
+            assert_eq!(hosts[2].get_node_id(), node_id);
+        });
+    }
+}
+
+#[test]
+fn repeated_removal_finds_the_verification_that_it_has_started() {
+    run_seeds(async |simulation| {
+        let (cluster, _workload) = start_cluster(&simulation, 3, NO_SCRUB).await;
+        let hosts = cluster.list_hosts();
+        let (node_id, failpoints) = (hosts[2].get_node_id(), hosts[1].machine.get_failpoints());
+        stop_hosts(&hosts[2..]).await;
+        let verification = failpoints.hold_failpoint("transfer.verify_on_request");
+        let result = remove_by_force(&hosts[0], node_id).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        assert_error_contains(result, PENDING_VERIFICATION_TEXT);
+        let result = recover_without_node(&hosts[0], node_id, false).await;
+        assert_error_contains(result, PENDING_VERIFICATION_TEXT);
+        assert!(cluster.load_latest_map().is_staying(node_id));
+
+        drop(verification);
+        sleep(RECOVERY_TIMEOUT).await;
+        let _second_verification = failpoints.hold_failpoint("transfer.verify_on_request");
+        remove_by_force(&hosts[0], node_id).await.unwrap();
+    });
+}
+
+fn list_record_files(host: &Host) -> Vec<PathBuf> {
+    let mut paths = corruption::list_files(host, "replicas", true);
+    paths.retain(|path| corruption::has_magic(host, path, b"LSRECORD"));
+    assert!(!paths.is_empty());
+    paths
+}
+
+/// Returns a stopped host whose replica has been rebuilt, and the hosts of the current replicas.
+async fn rebuild_replica(
+    simulation: &Simulation,
+    version: ClusterVersion,
+    host_count: usize,
+) -> (TestCluster, Host, Vec<Host>) {
+    let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
+        options.cluster.max_cluster_version = version;
+        options.scrub_interval = NO_SCRUB;
+    })
+    .await;
+    // This keeps the next collection off the first hosts, which are the metadata voters.
+    for index in 1..host_count / 3 {
+        Workload::create_collection(&cluster, format!("empty{index}").leak(), 1, 3).await;
+    }
+    load_collection(&cluster, 3).await;
+    sleep(Duration::from_secs(8)).await;
+    let host = cluster.list_first_shard_hosts(NAME).remove(2);
+    host.machine.kill_process();
+    wait_until(RECOVERY_TIMEOUT, || {
+        let collection = cluster.get_collection(NAME);
+        collection.shards[0]
+            .find_member(host.get_node_id())
+            .is_none()
+    })
+    .await;
+    sleep(Duration::from_secs(8)).await;
+    let holders = cluster.list_first_shard_hosts(NAME);
+    (cluster, host, holders)
+}
+
+#[test]
+fn returning_node_keeps_its_replica_until_another_one_is_verified() {
+    for version in [ClusterVersion::MINIMUM, ClusterVersion::LATEST] {
+        for has_corrupt_wal in [false, true] {
+            println!("{version:?}, has_corrupt_wal {has_corrupt_wal}");
+            run_seeds(async |simulation| {
+                let (_cluster, host, holders) = rebuild_replica(&simulation, version, 4).await;
+                let disk = host.machine.get_disk();
+                let paths = list_record_files(&host);
+                let has_files = || {
+                    let stored_paths =
+                        ["replicas", "outdated", "orphaned"].map(|name| disk.list_files(name));
+                    (paths.iter()).all(|path| {
+                        stored_paths
+                            .iter()
+                            .flatten()
+                            .any(|other| other.ends_with(path))
+                    })
+                };
+                (holders.iter()).for_each(|holder| corrupt_files_with_magic(holder, b"LSRECORD"));
+                if has_corrupt_wal {
+                    corrupt_wal(&host);
+                }
+                for _ in 0..2 {
+                    host.restart_process();
+                    sleep(Duration::from_secs(60)).await;
+                    assert!(has_files());
+                }
+                let deletion = create_write_request(&Vec::from_iter(STATIC_KEYS), Write::Delete);
+                let request =
+                    holders[0].run_request(async |node| node.write_points(NAME, deletion).await);
+                request.await.unwrap();
+                wait_until(RECOVERY_TIMEOUT, || !has_files()).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn recovery_continues_from_the_replica_of_a_returning_node() {
+    for version in [ClusterVersion::MINIMUM, ClusterVersion::LATEST] {
+        run_seeds(async |simulation| {
+            let (cluster, host, holders) = rebuild_replica(&simulation, version, 9).await;
+            stop_hosts(&holders).await;
+            host.restart_process();
+            sleep(5 * GUARANTEE_TIMEOUT).await;
+            let outcome = majority_loss::recover_shard(&host, true).await.unwrap();
+            assert_eq!(outcome.source_node_id, Some(host.get_node_id()));
+            assert_eq!(
+                majority_loss::count_points(&cluster).await,
+                STATIC_POINT_COUNT
+            );
+        });
+    }
+}
+
+#[test]
+fn disk_that_only_the_lost_node_could_confirm_prevents_its_removal() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let [restored, lagging, lost] = [0, 1, 2].map(|index| cluster.get_host(index));
+        sleep(GUARANTEE_TIMEOUT).await;
+        lagging.machine.cut_power();
+        sleep(Duration::from_secs(3)).await;
+        let image = restored.machine.get_disk().save_image();
+        old_disk::write_key(&workload, &lost).await;
+        stop_hosts(&[restored.clone(), lost.clone()]).await;
+        restored.machine.get_disk().restore_image(&image);
+        lagging.restart_process();
+        // The second process must not take the peers of the first one for evidence.
+        for _ in 0..2 {
+            restored.restart_process();
+            sleep(5 * GUARANTEE_TIMEOUT).await;
+            assert_wait_requires_recovery(&lagging, lost.get_node_id(), "may be an old copy").await;
+        }
+        lost.restart_process();
+        workload.finish_and_check().await;
+    });
+}
