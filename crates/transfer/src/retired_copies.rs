@@ -84,12 +84,13 @@ pub(crate) fn register_handlers(context: &Arc<Context>) {
     });
 }
 
+/// A node whose disk has failed must not block the recovery.
 fn is_supported(context: &Context, node_id: NodeId) -> bool {
     let status = context.transport.get_peer_status(node_id);
-    status.is_reachable && status.protocol_version >= Some(ClusterVersion::V5)
+    status.is_healthy() && status.protocol_version >= Some(ClusterVersion::V5)
 }
 
-/// Returns the latest retired copy on each reachable node that has one.
+/// Returns the latest retired copy on each healthy node that has one.
 pub(crate) async fn collect_retired_copies(
     context: &Context,
     map: &ShardMap,
