@@ -39,6 +39,25 @@ They stay charged until the kernel splits the page, and `anon` omits them. The a
 under pressure, and a node that refuses writes causes none, so its refusals would not end. Instead, a shortage turns huge pages off, as a limit under 1 GiB does. That
 stops the growth of this memory before the limit, and does not measure it. No kill by it was reproduced on a node of 1 GiB or more.
 
+## Measurements
+
+Debug builds, on a machine with four runnable threads per core. One node served four clients. The figures are microseconds of CPU time per request, as median and range.
+
+| Runs | Build | Search | Upsert of 10 points | Payload update of 10 points |
+| --- | --- | --- | --- | --- |
+| 8, alternating | Before | 140 (114 to 181) | 486 (379 to 608) | 453 (380 to 496) |
+| | After | 168 (159 to 241) | 522 (430 to 747) | 484 (340 to 690) |
+| 6, side by side | Before | 162 (137 to 195) | 441 (355 to 616) | 459 (386 to 483) |
+| | After | 164 (148 to 182) | 494 (434 to 607) | 456 (304 to 498) |
+
+The noise exceeds the differences, so a cost of up to 20% is neither shown nor excluded. A quiet machine must repeat this. The measuring thread takes 0.05% of a core on a node of 2 GiB.
+
+`mixed_load_under_a_small_memory_limit_ends_no_node` sends about 1,300 requests of eleven kinds from 24 workers to three nodes of 384 MiB. No node was killed with seeds 1 to 5.
+In one run of seed 1, 5% of the requests got 429 and 3% got 507.
+
+The goal was an account within 15% of the measured memory, and it was missed. After the load, a node's memory exceeded its charges by up to 77 MiB, which is 20% of the limit, and by 115 MiB
+for some seconds. The allocator's free and partly used pages are the presumed cause. The test asserts 25%.
+
 ## Limits
 
 - Admitted work finishes, so one request or job that allocates more than 5/64 beyond its estimate can still end a node. So can a peer's read, which is never refused.

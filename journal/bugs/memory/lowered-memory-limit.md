@@ -20,6 +20,7 @@ fixed number of permits instead, and a request takes its fraction of the present
 A total that also follows other programs' use of the machine was rejected: their bursts would cause 507.
 
 **Cost.** One thread, which reads four to ten small files per measurement. A limit below what the node already uses still ends it.
+The benchmark's `--page-cache-mib` lowers the limit of running nodes, so they now have the smaller shares, and can refuse points or replicas.
 
 **Tests.** `writes_stay_within_a_memory_limit_that_was_lowered_after_the_start` and `limit_of_the_points_follows_the_memory_limit`.
 `payload_updates_stay_within_a_memory_limit_that_was_set_before_the_start` is the control. The flaky test is unchanged.

@@ -19,7 +19,8 @@ and the node would then never finish its own log. So the condition needs a measu
 
 The first version passed the script, but failed its variant, in which the node was at 80% of its limit. At a start, the small replicas were open first, and
 applied their backlogs while the large ones were still loading and uncharged. The points reached 306 MiB, and the next two starts were killed. A replica that has
-not caught up now also counts a high estimate of those that are being loaded.
+not caught up now also counts a high estimate of those that are being loaded. The variant then survived three starts, but with little margin: its points still reached
+315 MiB, presumably through the indexing of vectors that were already applied, and 334 MiB were resident.
 
 **Cost.** A full node that dies refuses inserts until it is replaced, as it did while it ran. A follower that waits cannot apply later deletions of the
 same shard, and its log grows. It needs more memory, deletions in other collections, or its replacement. A leader never waits, because
