@@ -150,3 +150,19 @@ In 3 of 20,000 seeds (597, 4059 and 19807), one disk was lost and all nodes lost
 refused the successor's join, although the committed map accepted it, so they waited for an operator. A waiting voter now
 judges the join by its checkpoint and its unapplied log. Relying on every join instead would bring back the loss
 after a refused one.
+
+## Several old disks
+
+With five or more voters, [two replicas that had forgotten the same term vouched for each other](../bugs/rollback-detection/deposed-leader-admitted-old-disks.md).
+The fix had to work at cluster versions 3 and 4, and beside a dead voter. Only the chosen option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Always require all reports | No rebooted metadata voter would return beside a dead one. |
+| Assume that any reporter may have an old disk | The same for every odd group: one missing voter and a minority are a majority. |
+| The leader confirms its term after the request | An acknowledgement has no nonce, so that takes a new entry per restart. Leaders of earlier releases would not append it. |
+| A new kind of report from cluster version 5 | Leaves versions 3 and 4 unsafe. |
+| Only a positive mark counts, which active replicas set | A rolling upgrade beside a dead voter would leave each rebooted node passive, until no quorum remained. |
+| **A passive replica marks its report with an impossible commit id (chosen)** | No new encoding. An earlier release takes it for the highest commit id, finds that it has another term, and requires all reports, which is safe too. |
+
+A passive replica of an earlier release is not recognized. With five voters, no rule on the other nodes could help: it accepts the deposed leader itself, and completes its quorum.

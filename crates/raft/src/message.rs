@@ -108,7 +108,25 @@ pub struct Condition {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub last_id: LogId,
-    /// Set by a leader that has committed an entry in its term.
+    /// The commit id of a leader that has committed an entry in its term, or `PASSIVE_MARKER`.
     pub leader_commit_id: Option<LogId>,
     pub configuration: Arc<Configuration>,
+}
+
+impl Report {
+    /// Marks the report of a replica that has not passed the check against an old disk. Releases before
+    /// 0.5.0 take it for a commit id that is not of the highest term, and so require all reports.
+    pub(crate) const PASSIVE_MARKER: Option<LogId> = Some(LogId {
+        term: u64::MAX,
+        index: 0,
+    });
+
+    /// Whether the sender may have forgotten later terms and entries than it reports.
+    pub(crate) fn is_passive(&self) -> bool {
+        self.leader_commit_id == Self::PASSIVE_MARKER
+    }
+
+    pub(crate) fn get_leader_commit_id(&self) -> Option<LogId> {
+        self.leader_commit_id.filter(|_| !self.is_passive())
+    }
 }

@@ -21,7 +21,13 @@ fn get_member(number: u64) -> Member {
 
 /// Describes the first of three voters, in `TERM`, with an uncommitted log that ends at `LAST_ID`.
 fn build_startup() -> Startup {
-    let configuration = Arc::new(Configuration::from_voters((0..3).map(get_member).collect()));
+    build_startup_of_group(3)
+}
+
+fn build_startup_of_group(voter_count: u64) -> Startup {
+    let configuration = Arc::new(Configuration::from_voters(
+        (0..voter_count).map(get_member).collect(),
+    ));
     let id = LogId::default();
     Startup {
         member: get_member(0),
@@ -36,7 +42,7 @@ fn build_startup() -> Startup {
             vec![LoggedConfiguration { id, configuration }],
         ),
         checkpoint_term: 0,
-        live_nodes: Arc::new((0..3).map(NodeId).collect()),
+        live_nodes: Arc::new((0..voter_count).map(NodeId).collect()),
         vote_floor: Some(id),
         random_seed: 0,
     }
@@ -109,6 +115,21 @@ fn a_vote_for_a_log_that_was_lost_in_a_crash_does_not_count() {
     };
     deliver_message(&mut raft, 1, TERM + 1, Body::VoteGranted { last_id });
     assert!(!raft.is_leader());
+}
+
+/// While the candidate was cut off, voter 1 may have forgotten its vote and rejoined the former leader.
+#[test]
+fn a_vote_from_before_the_reconnection_of_another_voter_does_not_count() {
+    let mut raft = Raft::new(build_startup_of_group(5));
+    deliver_message(&mut raft, 1, TERM, Body::TimeoutNow);
+    let vote = Body::VoteGranted { last_id: LAST_ID };
+    deliver_message(&mut raft, 1, TERM + 1, vote.clone());
+    raft.handle_reconnection(NodeId(2));
+    let requests = deliver_message(&mut raft, 2, TERM + 1, vote.clone());
+    assert!(!raft.is_leader());
+    assert_eq!(requests, [Body::Vote { last_id: LAST_ID }]);
+    deliver_message(&mut raft, 1, TERM + 1, vote);
+    assert!(raft.is_leader());
 }
 
 #[test]

@@ -112,6 +112,7 @@ impl Replication {
             return;
         }
         group.step_driver(|driver| {
+            let replica_id = group.0.member.replica_id;
             let mut evidence = self.collect_evidence(group, driver);
             // The log of a former voter counts only toward the waivers that rely on the restriction.
             if driver.raft.is_blocked_by_former_voter() && !evidence.needs_restriction() {
@@ -131,6 +132,9 @@ impl Replication {
                     )
                 {
                     raft.waive_node(voter.node_id);
+                    if (self.0.context.watermarks).is_intact_by_boot_record(replica_id) {
+                        raft.ignore_passive_logs();
+                    }
                 } else if evidence.has_all_voters {
                     raft.accept_stored_log(voter);
                 }

@@ -462,8 +462,11 @@ impl WatermarkTracker {
 
     pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
         (self.options.assumes_current_disk && self.get_truncation() == Truncation::Undetected)
-            || (self.boot_record.as_ref())
-                .is_some_and(|record| record.is_replica_intact(replica_id))
+            || self.is_intact_by_boot_record(replica_id)
+    }
+
+    pub fn is_intact_by_boot_record(&self, replica_id: ReplicaId) -> bool {
+        (self.boot_record.as_ref()).is_some_and(|record| record.is_replica_intact(replica_id))
     }
 
     async fn save_changes(self: Arc<Self>, runtime: Runtime, mut saved_file: WatermarkFile) {

@@ -197,8 +197,19 @@ impl Raft {
         }
     }
 
-    /// Also discards the node's vote, which it may have forgotten if it returned with an old disk.
+    /// For a reconnection to `node_id`, which may follow a partition or a pause of this node. Any voter
+    /// may have returned with an old disk meanwhile, and passed its check without this candidate.
     pub(super) fn repeat_election_requests(&mut self, node_id: NodeId) {
+        let voters = self.election.votes.iter().flatten();
+        let mut node_ids = BTreeSet::from_iter(voters.map(|voter| voter.node_id));
+        node_ids.insert(node_id);
+        for node_id in node_ids {
+            self.repeat_requests_to_node(node_id);
+        }
+    }
+
+    /// Also discards the node's vote, which it may have forgotten if it returned with an old disk.
+    pub(super) fn repeat_requests_to_node(&mut self, node_id: NodeId) {
         let is_on_node = |voter: &Member| voter.node_id == node_id && *voter != self.member;
         let Some(voter) = self.configuration.list_voters().find(is_on_node) else {
             return;

@@ -5,6 +5,9 @@
 //! every such quorum. It then abstains through the highest reported term, and votes for no log
 //! below the reported ones until its own log has caught up.
 //!
+//! Any minority of the disks may be old or lost. So it needs either the reports of all other voters, or
+//! that of a leader and of enough voters that have passed this check themselves.
+//!
 //! A report request also makes its receiver discard this replica's earlier responses. During a
 //! transfer, a replica that is not asked can lead or campaign, and could still complete a quorum with
 //! such a response. The voters then first enter a higher term, and report again.
@@ -35,6 +38,7 @@ pub(super) struct Recovery {
     min_report_term: Option<u64>,
     /// The waivers rely on the reports of these replicas, even if a decision removes them.
     required_ids: BTreeSet<ReplicaId>,
+    ignores_passive_logs: bool,
     /// Any log that ends at or above this id has every committed entry that this replica may have
     /// forgotten. `None` while reports are missing.
     vote_floor: Option<LogId>,
@@ -51,6 +55,11 @@ impl Recovery {
 
     fn has_report(&self, member: Member) -> bool {
         (self.reports.get(&member)).is_some_and(|(term, _)| Some(*term) >= self.min_report_term)
+    }
+
+    /// Whether `voter` has reported a term that is at least that of each quorum which it has joined.
+    fn has_active_report(&self, voter: Member) -> bool {
+        self.has_report(voter) && !self.reports[&voter].1.is_passive()
     }
 
     fn lacks_report(&self, voter: Member) -> bool {
@@ -154,7 +163,7 @@ impl Raft {
         {
             let report = Report {
                 last_id,
-                leader_commit_id: None,
+                leader_commit_id: Report::PASSIVE_MARKER,
                 configuration,
             };
             // A replica that is not running responds to no leader of an earlier term.
@@ -176,6 +185,7 @@ impl Raft {
         if let Some(recovery) = &mut self.recovery {
             recovery.waived_nodes.clear();
             recovery.required_ids = required_ids;
+            recovery.ignores_passive_logs = false;
         }
     }
 
@@ -183,6 +193,14 @@ impl Raft {
     pub fn waive_node(&mut self, node_id: NodeId) {
         if let Some(recovery) = &mut self.recovery {
             recovery.waived_nodes.insert(node_id);
+        }
+    }
+
+    /// Omits the logs of passive voters from the vote floor, until the waivers are reset. Those voters
+    /// cannot be elected, and may wait for a leader. The disk must be known to be current.
+    pub fn ignore_passive_logs(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.ignores_passive_logs = true;
         }
     }
 
@@ -236,16 +254,19 @@ impl Raft {
         let is_established_leader = self.is_leader() && self.has_committed_in_term();
         let report = Report {
             last_id: self.log.get_last_id(),
-            leader_commit_id: is_established_leader.then(|| self.log.get_commit_id()),
+            leader_commit_id: match self.is_recovering() {
+                true => Report::PASSIVE_MARKER,
+                false => is_established_leader.then(|| self.log.get_commit_id()),
+            },
             configuration: self.configuration.clone(),
         };
         self.send_message(from, Body::Report { nonce, report });
         self.request_missing_report(from);
-        self.repeat_election_requests(from.node_id);
+        self.repeat_requests_to_node(from.node_id);
     }
 
     pub(super) fn handle_report(&mut self, from: Member, term: u64, report: Report) {
-        if term >= self.get_term() && report.leader_commit_id.is_none() {
+        if term >= self.get_term() && report.get_leader_commit_id().is_none() {
             self.clear_leader(from);
         }
         if let Some(recovery) = &mut self.recovery
@@ -322,7 +343,7 @@ impl Raft {
             && configuration.has_voter(self.member)
             && !reports.any(|(_, report)| {
                 *report.configuration == *configuration
-                    && (report.leader_commit_id)
+                    && (report.get_leader_commit_id())
                         .is_some_and(|id| id.term == term && is_committed(report, id))
             })
     }
@@ -350,12 +371,14 @@ impl Raft {
         let commit_ids = reports
             .iter()
             .filter(|(member, _)| self.is_live(**member) || configuration.has_voter(**member))
-            .filter_map(|(_, (_, report))| report.leader_commit_id);
+            .filter_map(|(_, (_, report))| report.get_leader_commit_id());
         if let Some(commit_id) = commit_ids.max().filter(|commit_id| commit_id.term == term) {
-            // The leader is current unless this replica and missing voters elected a later one.
+            // A later term has left no trace if its quorum had only missing voters and those that may
+            // have forgotten it: this replica, passive ones and removed ones. Without a missing voter,
+            // that takes a majority of old or lost disks.
             let may_have_elected = |voters: &[Member]| {
                 voters.iter().any(|voter| is_missing(*voter))
-                    && is_majority(voters, |voter| voter == self.member || is_missing(voter))
+                    && is_majority(voters, |voter| !recovery.has_active_report(voter))
             };
             return (!configuration.list_voter_sets().any(may_have_elected))
                 .then_some((term, commit_id));
@@ -371,6 +394,7 @@ impl Raft {
                     .filter(|member| recovery.required_ids.contains(&member.replica_id)),
             )
             .filter_map(|voter| reports.get(&voter))
+            .filter(|(_, report)| !(recovery.ignores_passive_logs && report.is_passive()))
             .map(|(_, report)| report.last_id);
         Some((term, last_ids.max().unwrap_or_default()))
     }

@@ -1,6 +1,7 @@
 //! The replicas of one group, the network between them, and the random schedule.
 
 mod faults;
+mod lost_disks;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +19,7 @@ use crate::{
     checker::Checker,
     network::{Delivery, Network},
     replica::{Checkpoint, Disk, Replica},
-    shard_map::{MAX_MEMBER_COUNT, ShardMap},
+    shard_map::{MAX_MEMBER_COUNT, MAX_VOTER_COUNT, ShardMap},
 };
 
 const MAX_CONVERGENCE_TICKS: usize = 400;
@@ -35,6 +36,8 @@ pub enum FaultMix {
     CrashesAndOldDisks,
     /// No failure detector reports a stall, so replicas keep the responses that they have received.
     Stalls,
+    /// Any minority of up to nine fixed voters has old disks or is removed. No leader notices a partition.
+    LostDisks,
 }
 
 pub struct Group {
@@ -48,8 +51,10 @@ pub struct Group {
     isolated_members: BTreeSet<Member>,
     /// `None` in a run without old disks.
     disk_images: Option<BTreeMap<Member, Disk>>,
-    /// The replica that has returned with an old disk and has not caught up.
-    outdated_member: Option<Member>,
+    /// The replicas that have returned with an old disk and have not caught up.
+    outdated_members: BTreeSet<Member>,
+    /// Voters that are gone with their disks, and that every replica waives.
+    removed_members: BTreeSet<Member>,
     fault_mix: FaultMix,
     fault_probability: f64,
 }
@@ -57,20 +62,30 @@ pub struct Group {
 impl Group {
     pub fn new(seed: u64, fault_mix: FaultMix) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        // With fewer voters, nobody is elected without the leader.
-        let min_voter_count = if fault_mix == FaultMix::Stalls { 3 } else { 1 };
+        let founder_counts = match fault_mix {
+            // With fewer voters, nobody is elected without the leader.
+            FaultMix::Stalls => 3..=MAX_VOTER_COUNT,
+            FaultMix::LostDisks => 5..=9,
+            _ => 1..=MAX_VOTER_COUNT,
+        };
+        let has_old_disks = matches!(
+            fault_mix,
+            FaultMix::CrashesAndOldDisks | FaultMix::LostDisks
+        );
         let mut group = Self {
             checker: Checker::default(),
-            map: ShardMap::new(min_voter_count, &mut random),
+            map: ShardMap::new(founder_counts, &mut random),
             replicas: BTreeMap::new(),
             network: Network::default(),
             all_nodes: Arc::new((0..MAX_MEMBER_COUNT).map(NodeId).collect()),
             isolated_members: BTreeSet::new(),
-            disk_images: (fault_mix == FaultMix::CrashesAndOldDisks).then(BTreeMap::new),
-            outdated_member: None,
+            disk_images: has_old_disks.then(BTreeMap::new),
+            outdated_members: BTreeSet::new(),
+            removed_members: BTreeSet::new(),
             fault_mix,
             fault_probability: random.random_range(match fault_mix {
                 FaultMix::Stalls => 0.03..0.2,
+                FaultMix::LostDisks => 0.001..0.005,
                 _ => 0.005..0.06,
             }),
             random,
@@ -95,6 +110,7 @@ impl Group {
         if self.random.random_bool(self.fault_probability) {
             match self.fault_mix {
                 FaultMix::Stalls => self.inject_stall(member),
+                FaultMix::LostDisks => self.lose_disks_or_isolate_leader(),
                 _ => self.inject_fault(member),
             }
         }
@@ -105,6 +121,7 @@ impl Group {
             }),
             15..25 => self.step_raft(member, Raft::handle_tick),
             25..30 => self.propose_value(member, value),
+            30..38 if self.fault_mix == FaultMix::LostDisks => {}
             30..34 => self.propose_change(member),
             34..36 => self.advance_transfer(member),
             36 => self.deliver_recent_decision(member),
@@ -144,7 +161,7 @@ impl Group {
         }
         let has_caught_up = |replica: &Replica| replica.raft.get_vote_floor() == NO_VOTE_FLOOR;
         if is_finishing
-            && self.outdated_member.is_none()
+            && self.outdated_members.is_empty()
             && self.replicas.values().all(has_caught_up)
         {
             // G5: any majority of the decided voters suffices.
@@ -192,7 +209,7 @@ impl Group {
     }
 
     pub fn print_state(&self) {
-        println!("old disk: {:?}", self.outdated_member);
+        println!("old disks: {:?}", self.outdated_members);
         self.replicas
             .values()
             .for_each(|replica| println!("{:?}", replica.raft));
@@ -371,7 +388,9 @@ impl Group {
         );
         self.replicas.insert(member, replica);
         // A sole voter waits for its own node, which the driver waives once the watermarks are checked.
-        self.step_raft(member, |raft| raft.waive_node(member.node_id));
+        for voter in self.removed_members.clone().into_iter().chain([member]) {
+            self.step_raft(member, |raft| raft.waive_node(voter.node_id));
+        }
     }
 
     fn choose_member(&mut self) -> Member {

@@ -75,6 +75,20 @@ fn committed_entries_survive_one_old_disk_at_a_time() {
 }
 
 #[test]
+fn committed_entries_survive_any_minority_of_old_and_removed_disks() {
+    run_seeds(
+        FaultMix::LostDisks,
+        &[
+            "2 old and 0 removed of 5",
+            "1 old and 1 removed of 5",
+            "3 old and 0 removed of 7",
+            "4 old and 0 removed of 9",
+            "2 old and 2 removed of 9",
+        ],
+    );
+}
+
+#[test]
 fn responses_that_precede_a_decision_form_no_quorum() {
     run_seeds(FaultMix::Stalls, &["completed 3 -> 3", "read confirmed"]);
 }

@@ -1,12 +1,15 @@
 //! A model of the shard map's entry for one group.
 
+use std::ops::RangeInclusive;
+
 use liveshard_model::{MapVersion, NodeId, ReplicaId, TransferId};
 use liveshard_raft::{Change, ChangeStep, Decision, Member};
 use rand::Rng;
 
 /// Each replica has a node of its own.
 pub const MAX_MEMBER_COUNT: u64 = 64;
-const MAX_VOTER_COUNT: usize = 5;
+/// No transfer leads to more voters.
+pub const MAX_VOTER_COUNT: usize = 5;
 
 fn get_member(number: u64) -> Member {
     Member {
@@ -36,8 +39,9 @@ pub struct ShardMap {
 }
 
 impl ShardMap {
-    pub fn new(min_voter_count: usize, random: &mut impl Rng) -> Self {
-        let member_count = random.random_range(min_voter_count..=MAX_VOTER_COUNT) as u64;
+    pub fn new(founder_counts: RangeInclusive<usize>, random: &mut impl Rng) -> Self {
+        let min_voter_count = *founder_counts.start();
+        let member_count = random.random_range(founder_counts) as u64;
         Self {
             voters: (0..member_count).map(get_member).collect(),
             transfer: None,

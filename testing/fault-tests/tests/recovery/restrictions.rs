@@ -239,20 +239,12 @@ fn late_rejection_keeps_a_required_replica_that_relied_on_its_restriction() {
 /// Beside a dead voter, a move removes the leader, whose last entry no other replica has. Both
 /// remaining voters then restart with restrictions that name it. Returns one of them, and the dead host.
 async fn restart_behind_former_leader(simulation: &Simulation) -> (Workload, Host, Host) {
-    let (cluster, workload, [mut dead, mut leader, mut follower]) =
-        start_hosts(simulation, 9).await;
+    let (cluster, workload, [dead, mut leader, mut follower]) = start_hosts(simulation, 9).await;
     let (key, map) = (get_global_shard_id(&cluster), cluster.load_latest_map());
-    // The metadata group must not wait for the dead host, so at most two of its five voters fail.
-    let is_voter = |host: &Host| map.metadata_group.find_member(host.get_node_id()).is_some();
-    let mut non_voters = (list_free_hosts(&cluster).into_iter()).filter(|host| !is_voter(host));
-    let target = non_voters.next().unwrap();
-    if [&dead, &leader, &follower].into_iter().all(is_voter) {
-        let non_voter = non_voters.next().unwrap();
-        request_move(&dead, &non_voter).await;
-        cluster.wait_for_convergence().await;
-        assert!(non_voter.find_replica(key).is_some());
-        dead = non_voter;
-    }
+    // The metadata group must not wait for the dead host.
+    let target = (list_free_hosts(&cluster).into_iter())
+        .find(|host| map.metadata_group.find_member(host.get_node_id()).is_none())
+        .unwrap();
     let is_leader = |host: &Host| {
         host.find_replica(key)
             .unwrap()

@@ -84,21 +84,25 @@ impl Group {
         }
     }
 
-    /// Saves an image of the disk, or restarts from the saved image. As with TCP, the peers see the
-    /// connections close, and receive nothing more from the old process.
-    fn swap_disk_image(&mut self, member: Member) {
+    pub(super) fn refresh_outdated_members(&mut self) {
         let commit_id = self
             .checker
             .committed_entries
             .last()
             .map(|entry| entry.id)
             .unwrap_or_default();
-        self.outdated_member.take_if(|member| {
-            self.replicas.get(member).is_none_or(|replica| {
-                replica.raft.get_vote_floor() == NO_VOTE_FLOOR
-                    && replica.disk.has_committed_id(commit_id)
+        self.outdated_members.retain(|member| {
+            self.replicas.get(member).is_some_and(|replica| {
+                replica.raft.get_vote_floor() != NO_VOTE_FLOOR
+                    || !replica.disk.has_committed_id(commit_id)
             })
         });
+    }
+
+    /// Saves an image of the disk, or restarts from the saved image. As with TCP, the peers see the
+    /// connections close, and receive nothing more from the old process.
+    fn swap_disk_image(&mut self, member: Member) {
+        self.refresh_outdated_members();
         let Some(images) = &mut self.disk_images else {
             return;
         };
@@ -115,9 +119,9 @@ impl Group {
         let was_sole_voter = configurations.any(|LoggedConfiguration { configuration, .. }| {
             configuration.voters == [member] || configuration.incoming_voters == [member]
         });
-        if self.outdated_member.is_none() && !was_sole_voter {
+        if self.outdated_members.is_empty() && !was_sole_voter {
             self.checker.record_event("old disk");
-            self.outdated_member = Some(member);
+            self.outdated_members.insert(member);
             self.network.drop_packets_from(member);
             for peer in self
                 .replicas
