@@ -2,6 +2,7 @@
 
 use std::{error::Error, io, sync::Arc};
 
+use futures::future::join;
 use liveshard_replication::{Decision, Group, GroupStatus, StartError, is_log_forked};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, TransferStage};
@@ -142,7 +143,10 @@ impl ReplicaHost {
                 checkpoint = self.fetch_required_checkpoint(replica, &voter.group) => {
                     replacement = Some(checkpoint);
                 }
-                () = self.report_decisions(&voter.group) => {}
+                _ = join(
+                    self.report_decisions(&voter.group),
+                    self.membership.adopt_logged_decisions(&voter.group),
+                ) => {}
                 () = run_leader_tasks(&voter) => {}
             }
             self.slot.store(None);

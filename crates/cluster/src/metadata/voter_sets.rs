@@ -1,20 +1,21 @@
-//! Determines whether the metadata group has a reachable majority. After a power loss, all surviving
-//! maps can lack a voter change that is already in effect in the logs.
+//! Reads the voters of the metadata group from its logs. After a power loss, all surviving maps can
+//! lack a voter change that is already in effect there.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use itertools::Itertools;
 use liveshard_model::NodeId;
-use liveshard_replication::Configuration;
+use liveshard_replication::{Configuration, Decision, Group, GroupStatus, Stage};
 use liveshard_shard_map::{Replica, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::Cluster;
+use crate::{Cluster, Membership};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+const DECISION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns `None` if the replica is not running.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +43,7 @@ impl Cluster {
         let mut voter_sets = (map.metadata_group.iter_voter_sets())
             .map(|voters| voters.iter().map(|voter| voter.node_id).collect_vec())
             .collect_vec();
-        if let Some(configuration) = self.fetch_later_configuration(map).await {
+        if let Some(configuration) = self.membership.fetch_later_configuration(map).await {
             for voters in [&configuration.voters, &configuration.incoming_voters] {
                 if !voters.is_empty() {
                     voter_sets.push(voters.iter().map(|voter| voter.node_id).collect());
@@ -51,11 +52,39 @@ impl Cluster {
         }
         voter_sets
     }
+}
+
+impl Membership {
+    /// The only trace of a decision can be the log of the leader that it has removed. That replica neither
+    /// campaigns nor votes for a shorter log, so the joint configuration of the others may have no quorum.
+    pub(super) async fn adopt_logged_decisions(&self, group: &Group) {
+        let is_blocked = |status: &GroupStatus| {
+            status.leader.is_none() && status.effective_configuration.is_joint()
+        };
+        let mut statuses = group.subscribe_status();
+        while statuses.wait_for(is_blocked).await.is_ok() {
+            sleep(DECISION_POLL_INTERVAL).await;
+            let status = group.get_status();
+            if is_blocked(&status)
+                && let Some(configuration) = self.fetch_later_configuration(&self.load_map()).await
+                && let Some(origin) = configuration.origin
+                && origin.stage == Stage::Finished
+                && (status.effective_configuration.get_stage(origin.transfer_id)).is_some()
+            {
+                group.set_decision(Decision {
+                    transfer_id: origin.transfer_id,
+                    map_version: origin.map_version,
+                    voters: configuration.voters.clone(),
+                });
+            }
+        }
+        std::future::pending().await
+    }
 
     async fn fetch_later_configuration(&self, map: &ShardMap) -> Option<Arc<Configuration>> {
-        let calls = (self.membership.list_reachable_nodes().into_iter()).map(async |node_id| {
+        let calls = (self.list_reachable_nodes().into_iter()).map(async |node_id| {
             let request = FetchMetadataConfiguration(map.metadata_group.find_member(node_id)?);
-            let call = self.membership.transport.call(node_id, &request);
+            let call = self.transport.call(node_id, &request);
             let configuration = timeout(FETCH_TIMEOUT, call).await.ok()?.ok()??;
             Some((configuration.origin?, configuration))
         });

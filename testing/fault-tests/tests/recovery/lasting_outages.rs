@@ -6,7 +6,7 @@ use std::{path::Path, time::Duration};
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT};
 use liveshard_model::{ClusterOperation, ClusterOverview, Error, OperatorService};
 use liveshard_simulator::wait_until;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     majority_loss::{recover_metadata, stop_hosts, write_unrecorded_point},
@@ -16,6 +16,50 @@ use super::{
 async fn fetch_overview(host: &Host) -> ClusterOverview {
     let overview = host.run_request(async |node| node.get_overview().await);
     overview.await.unwrap()
+}
+
+/// The former leader stays passive beside the dead voter, so the three others must elect one of themselves.
+#[test]
+fn uncommitted_entry_of_a_passive_voter_blocks_no_election() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        let overview = fetch_overview(&cluster.get_host(0)).await;
+        let leader = (cluster.find_host(overview.metadata_leader_id.unwrap())).unwrap();
+        let mut followers = cluster.list_hosts();
+        followers.retain(|host| host.index != leader.index);
+        let (dead, restarted, observer) = (&followers[0], &followers[1], &followers[2]);
+        dead.machine.cut_power();
+        sleep(4 * GUARANTEE_TIMEOUT).await;
+
+        let map = cluster.load_latest_map();
+        let replica = map.metadata_group.find_member(leader.get_node_id());
+        let messages = Vec::from_iter(followers[1..].iter().map(|host| {
+            let (replica_id, node_id) = (replica.unwrap().replica_id, host.get_node_id());
+            let name = format!("replication.send.{replica_id}.{node_id}");
+            leader.machine.get_failpoints().hold_failpoint(&name)
+        }));
+        let drain = ClusterOperation::Drain {
+            peer_ids: [observer.get_node_id()].into(),
+        };
+        let request = leader.run_request(async |node| node.run_operation(drain, false).await);
+        timeout(Duration::from_millis(200), request)
+            .await
+            .unwrap_err();
+        leader.machine.cut_power();
+        restarted.machine.kill_process();
+        drop(messages);
+        sleep(GUARANTEE_TIMEOUT).await;
+        [&leader, restarted]
+            .into_iter()
+            .for_each(Host::restart_process);
+        sleep(RECOVERY_TIMEOUT).await;
+        let overview = fetch_overview(observer).await;
+        assert!(
+            overview.metadata_leader_id.is_some() && overview.disk_waits.is_empty(),
+            "{overview:?}"
+        );
+    });
 }
 
 /// Drains the metadata leader. All nodes stop `delay` after it has begun to decide its replacement, and
@@ -59,7 +103,6 @@ async fn crash_during_voter_change(simulation: &Simulation, delay: Duration) -> 
 
 /// The final configuration is only in the log of the leader that it removes.
 #[test]
-#[should_panic(expected = "the status names no remedy")]
 fn status_names_a_remedy_after_a_crash_during_a_voter_change() {
     for delay_ms in 0..12 {
         run_seeds(async |simulation| {
