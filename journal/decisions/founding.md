@@ -46,3 +46,25 @@ A client can create a collection while the founder decides to leave. Refusing ne
 flight, and counting those in flight does not cover a proposal that timed out and commits later. The map store is
 therefore frozen in the same step that finds it unchanged, and no change is acknowledged before the store has it. A
 linearizable read comes first, because after a restart an acknowledged change may exist only in the log.
+
+## Evidence of the first peer
+
+A disk from before a node's first peer equals that of a single node, so [only evidence outside it](../bugs/rollback-detection/founder-without-join-addresses.md) can make the node wait.
+Off loopback that is another join address. These options for loopback were compared by reasoning:
+
+| Option | Assessment |
+| --- | --- |
+| Require `--join` there too | One rule, but it breaks every script that adds nodes to a running `serve --bootstrap`, including this project's harnesses. |
+| The boot record | Already used. A reboot deletes it, and the founder may then start before its peers. |
+| A file in the user's state directory | A service account often has none. |
+| **An empty file in `/var/tmp`, named after the cluster and the first peer** | Chosen. All peers are on this machine, so a rollback of the whole machine is consistent. |
+
+The file is created once the cached map has the peer. Created at the admission, it would block the next reboot after a join that failed.
+
+**What remains.** A join list that is rolled back with the disk (`old_founder_with_old_settings.py`), an old disk that is the first to start with this release, and a file that
+`systemd-tmpfiles` or `PrivateTmp=` has deleted leave no evidence. Neither does a survivor that grows again at the addresses of removed nodes: its old disk must ignore their silence,
+as its current one did.
+
+**A loopback founder with an empty disk** has no cluster id to look up. A file named after its address or directory would stop it, but would equally stop a
+user who has deleted all data directories to start again. The two differ only in nodes that are not running. Only requiring `init` separates them, and would end
+`serve --bootstrap` as the documented start of a single node. That founder overwrites nothing: it joins its former cluster on contact, or keeps what it was given and reports the conflict.

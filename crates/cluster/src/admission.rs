@@ -3,7 +3,6 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
 use liveshard_model::{Error, MapVersion, NodeId, Result};
 use liveshard_shard_map::{Command, JoinNode, ShardMap, WorkingReplicas, apply_command};
 use tokio::time::timeout;
@@ -39,7 +38,11 @@ impl Cluster {
             return Ok(map);
         }
         if map.nodes.len() == 1 {
-            self.require_other_join_address(&map, join).await?;
+            let addresses = [&join.location.peer_address];
+            (self
+                .membership
+                .require_other_join_address("admits no first peer", &addresses))
+            .await?;
         }
         let has_quorum = self.membership.refresh_map_from_voters().await;
         let map = self.predict_map(join.join_token).await;
@@ -82,33 +85,6 @@ impl Cluster {
                 Err(error)
             }
         }
-    }
-
-    /// A disk from before the first peer names no other node. After a reboot from such a disk, only a
-    /// join address makes this node wait for its cluster instead of serving alone.
-    async fn require_other_join_address(&self, map: &ShardMap, join: &JoinNode) -> Result<()> {
-        let (options, transport) = (&self.membership.options, &self.membership.transport);
-        let (node_id, own_address) = (self.get_node_id(), &options.location.peer_address);
-        // An address may be an alias of this node.
-        let probes = FuturesUnordered::new();
-        for address in &options.join_addresses {
-            if address != own_address {
-                probes.push(find_process(transport, address, map.cluster_id, node_id));
-            }
-        }
-        if options.is_loopback_only
-            || probes
-                .any(|process| std::future::ready(process.is_none()))
-                .await
-        {
-            return Ok(());
-        }
-        Err(Error::InvalidInput(format!(
-            "Peer {node_id} at {own_address} admits no first peer, because its --join names no other \
-             node: after a reboot from an old disk, it would serve alone. Restart it with `--join \
-             {own_address},{}`, and the addresses of any further nodes",
-            join.location.peer_address
-        )))
     }
 
     /// Returns `join` with the version in which its address was last registered, if only `predicted_map`

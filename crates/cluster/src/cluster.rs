@@ -80,6 +80,11 @@ impl Cluster {
         runtime
             .spawn_task(cluster.clone().search_for_unknown_members())
             .detach();
+        if let Some(markers) = membership.options.peer_markers.clone() {
+            runtime
+                .spawn_task(cluster.clone().mark_first_peers(markers))
+                .detach();
+        }
         runtime
             .spawn_task(cluster.clone().maintain_restrictions())
             .detach();

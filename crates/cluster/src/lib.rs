@@ -18,6 +18,7 @@ mod descriptions;
 mod discovery;
 mod distribution;
 mod duplicates;
+mod first_peers;
 mod identity;
 mod inapplicable_commands;
 mod init;
@@ -52,6 +53,7 @@ mod verification;
 
 pub use cluster::{Cluster, Exit};
 pub use conflicts::{Conflict, ConflictEffect};
+pub use first_peers::PeerMarkers;
 pub use identity::check_data_directory;
 pub use init::{InitReceiver, InitSender, create_init_channel};
 pub use membership::{MAJORITY_WINDOW, Membership, join_cluster};

@@ -29,7 +29,7 @@ use crate::{
     map_forks,
     map_store::MapStore,
     outdated_data,
-    stopped_upgrade::upgrade_data_directory,
+    stopped_upgrade::StoppedUpgrade,
 };
 
 /// How long a heartbeat counts toward `has_node_majority`.
@@ -119,7 +119,10 @@ pub async fn join_cluster(
     let map = store.load_map();
     let check = check_recorded_address(transport, &map, node_id, None);
     check.await.map_err(Error::InvalidInput)?;
-    upgrade_data_directory(transport, &map).await?;
+    (responders
+        .stopped_upgrade
+        .upgrade_data_directory(options, transport, node_id, &map))
+    .await?;
     distribution::register_handlers(transport, &store);
     register_majority_handler(transport, store.clone());
     majority_changes::register_handler(transport, store.clone());
@@ -145,13 +148,15 @@ pub async fn join_cluster(
     responders
         .discovery
         .get_or_init(|| membership.spawn_tasks());
+    membership.check_founder_settings().await?;
     Ok(membership)
 }
 
-/// The transport has one probe handler for both phases of a start.
+/// The transport has one probe handler for all phases of a start.
 #[derive(Default)]
 struct ProbeResponders {
     joiner: OnceLock<Joiner>,
+    stopped_upgrade: StoppedUpgrade,
     discovery: OnceLock<Arc<Discovery>>,
 }
 
@@ -174,7 +179,7 @@ impl ProbeResponders {
             std::future::ready(match (self.discovery.get(), self.joiner.get()) {
                 (Some(discovery), _) => discovery.answer_probe(probe),
                 (None, Some(joiner)) => joiner.answer_probe(probe),
-                (None, None) => ProbeResponse::Joining,
+                (None, None) => self.stopped_upgrade.answer_probe(probe),
             })
         });
     }

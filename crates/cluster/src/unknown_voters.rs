@@ -175,8 +175,7 @@ impl Cluster {
                 tracing::warn!(
                     reason = awaited_peers.iter().join(". "),
                     "waiting to confirm that the cluster has not grown since this disk was written. \
-                     Start those peers, or remove them from the cluster or from --join. If this disk \
-                     was not restored from a copy, restart with --assume-current-disk instead"
+                     Start those peers, or remove them from the cluster or from --join"
                 );
             }
             sleep(PROBE_INTERVAL).await;
@@ -212,7 +211,8 @@ impl Cluster {
                 awaited_peers.push(AwaitedPeer::Member(node_id));
             }
         }
-        if let Some(node_id) = self.client.replication.get_last_recorded_peer_id()
+        let recorded_id = self.client.replication.get_last_recorded_peer_id();
+        if let Some(node_id) = recorded_id.max(membership.find_forgotten_peer(&map).await)
             && node_id > map.get_last_node_id()
         {
             awaited_peers.push(AwaitedPeer::UnknownMember(node_id));

@@ -13,6 +13,7 @@ mod history_exchange;
 mod huge_pages;
 mod logging;
 mod operator;
+mod peer_markers;
 mod recover;
 mod security;
 mod serve;

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use liveshard_api::{Server, ServerOptions};
 use liveshard_cli_support::arguments::parse_duration;
-use liveshard_model::{ClusterVersion, Service};
+use liveshard_model::{ClusterVersion, NodeId, Service};
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
@@ -27,6 +27,7 @@ use crate::{
     cluster_monitor::monitor_cluster,
     history_exchange::exchange_history,
     logging::{LogFormat, install_logger},
+    peer_markers::MarkerFiles,
     security::SecurityOptions,
     signals::Signals,
 };
@@ -108,6 +109,9 @@ pub struct ServeOptions {
         value_parser = clap::value_parser!(u32)
             .range(i64::from(ClusterVersion::MINIMUM.0)..=i64::from(ClusterVersion::LATEST.0)))]
     max_cluster_version: u32,
+    /// Peers whose processes have ended. An upgrade from cluster version 1 or 2 waits for all others
+    #[arg(long, value_name = "PEER_ID", value_delimiter = ',')]
+    stopped_peers: Vec<u64>,
     /// How long the node keeps serving after SIGTERM, while /readyz tells load balancers to stop
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "5s")]
     shutdown_delay: humantime::Duration,
@@ -172,6 +176,8 @@ impl ServeOptions {
                 .map(|address| address.trim().to_owned())
                 .filter(|address| !address.is_empty())
                 .collect(),
+            peer_markers: (self.is_loopback_only()).then(|| Arc::new(MarkerFiles) as _),
+            stopped_peer_ids: self.stopped_peers.iter().copied().map(NodeId).collect(),
             max_cluster_version: ClusterVersion(self.max_cluster_version),
             policy: ControllerPolicy {
                 rebuild_delay: self.rebuild_delay.into(),

@@ -20,7 +20,7 @@ mod status;
 mod vector_names;
 
 pub use liveshard_backup::{BackupOptions, BackupStore};
-pub use liveshard_cluster::{ClusterOptions, Exit};
+pub use liveshard_cluster::{ClusterOptions, Exit, PeerMarkers};
 pub use liveshard_snapshot::{OrphanExport, export_orphan};
 pub use node::Node;
 pub use startup::NodeOptions;

@@ -257,8 +257,7 @@ fn warn_about_awaited_nodes(node_ids: &BTreeSet<NodeId>) {
         tracing::warn!(
             ?peer_ids,
             "replicas wait for unreachable peers to confirm that this disk is current. Start those \
-             peers, or remove them if they are lost. If this disk was not restored from a copy, \
-             restart with --assume-current-disk instead"
+             peers. If they are lost, follow `liveshard status`"
         );
     }
 }

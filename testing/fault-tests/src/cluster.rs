@@ -255,6 +255,8 @@ fn create_host(simulation: &Simulation, index: usize, join_host_count: usize) ->
         bootstrap: index == 0,
         is_loopback_only: join_host_count == 1,
         join_addresses: (0..join_host_count).map(format_address).collect(),
+        peer_markers: None,
+        stopped_peer_ids: Vec::new(),
         max_cluster_version: ClusterVersion::LATEST,
         policy: ControllerPolicy {
             rebuild_delay: REBUILD_DELAY,

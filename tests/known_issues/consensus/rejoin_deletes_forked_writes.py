@@ -19,6 +19,7 @@ def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
     founder.stop_process()
     founder.save_image()
     replica_id = next(directory.glob("replicas/*")).name
+    founder.join_nodes = cluster.nodes
     for node in cluster.nodes:
         node.start_process()
         node.wait_until_ready()
@@ -30,6 +31,8 @@ def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
     founder.stop_process()
     founder.clear_boot_record()
     founder.restore_image()
+    # The settings are rolled back too, so that nothing outside the disk names a peer.
+    founder.join_nodes = [founder]
     time.sleep(3)
     split_network([founder], cluster.nodes[1:])
     founder.start_process()

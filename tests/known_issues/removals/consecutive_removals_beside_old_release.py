@@ -1,6 +1,7 @@
 """Five nodes at cluster version 2 lose power. One returns upgraded, two unchanged, two never.
 
-The operator follows the upgraded node's log, and then removes the lost nodes one after another.
+The operator confirms that the four others have stopped, follows the upgraded node's log, and then
+removes the lost nodes one after another.
 In the control, all three return upgraded.
 """
 
@@ -22,7 +23,7 @@ def check_removals(cluster: Cluster, is_control: bool) -> str | None:
     for node in nodes:
         node.stop_process()
         node.clear_boot_record()
-    upgraded_node.start_process(binary=cluster.binary)
+    upgraded_node.start_process("--stopped-peers=2,3,4,5", binary=cluster.binary)
     wait_until(upgraded_node.try_fetch_overview, 30, "the upgraded node has started")
     for node in survivors[1:]:
         node.start_process(binary=cluster.binary if is_control else None)

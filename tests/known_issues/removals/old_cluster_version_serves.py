@@ -1,7 +1,8 @@
 """A cluster at version 1 is killed under load and upgraded, while one of its members is dead.
 
-An earlier attempt to upgrade a single node must be refused. The dead member returns first with
-release 0.3.0, and then with the new one. The control has no dead member and no such attempt.
+An earlier attempt to upgrade a single node must be refused. The survivors must wait until the operator
+confirms the end of the dead member. That returns first with release 0.3.0, and then with the new one.
+The control has no dead member and no such attempt.
 """
 
 import itertools
@@ -44,6 +45,18 @@ def check_single_upgrade(node: Node) -> str | None:
     return None
 
 
+def confirm_stopped_peer(survivors: Sequence[Node], peer_id: int) -> str | None:
+    """Restarts one survivor with the flag that all of them have proposed."""
+    advice = f"`--stopped-peers {peer_id}`"
+    if not poll_until(lambda: all(advice in node.read_log() for node in survivors), 30):
+        return f"the survivors do not wait for peer {peer_id}\n{survivors[0].read_log_tail()}"
+    if any("upgraded the data directory" in node.read_log() for node in survivors):
+        return f"a data directory has changed while peer {peer_id} may run its previous release"
+    survivors[0].stop_process(signal.SIGTERM)
+    survivors[0].start_process(f"--stopped-peers={peer_id}")
+    return None
+
+
 def check_nodes(nodes: Sequence[Node], version: int, acknowledged_ids: set[int]) -> str | None:
     def list_states() -> list[tuple[bool, int | None]]:
         return [(node.is_ready(), node.get_cluster_version()) for node in nodes]
@@ -81,6 +94,8 @@ def check_upgrade(cluster: Cluster, is_control: bool) -> str | None:
     for node in survivors:
         node.start_process(binary=cluster.binary)
     if not is_control:
+        if violation := confirm_stopped_peer(survivors, 3):
+            return violation
         if violation := check_nodes(survivors, 3, acknowledged_ids):
             return violation
         dead_node.start_process()
@@ -92,7 +107,7 @@ def check_upgrade(cluster: Cluster, is_control: bool) -> str | None:
             return "the dead member accepts a write below cluster version 3"
         dead_node.stop_process()
         dead_node.start_process(binary=cluster.binary)
-    return check_nodes(nodes, 4, acknowledged_ids)
+    return check_nodes(nodes, 5, acknowledged_ids)
 
 
 if __name__ == "__main__":

@@ -159,6 +159,8 @@ impl Harness {
                 bootstrap: index == 0,
                 is_loopback_only: true,
                 join_addresses: Vec::from_iter((index > 0).then(|| "host0:7000".into())),
+                peer_markers: None,
+                stopped_peer_ids: Vec::new(),
                 max_cluster_version: ClusterVersion::LATEST,
                 policy: ControllerPolicy {
                     rebuild_delay: REBUILD_DELAY,

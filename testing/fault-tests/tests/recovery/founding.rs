@@ -115,6 +115,24 @@ fn founder_with_a_network_address_admits_a_peer_only_with_another_join_address()
 }
 
 #[test]
+fn founder_with_a_network_address_and_peers_starts_only_with_another_join_address() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, founder) = (load_collection(&cluster, 3).await, cluster.get_host(0));
+        founder.update_options(|options| options.cluster.join_addresses.truncate(1));
+        founder.restart_process();
+        sleep(ISOLATION_DURATION).await;
+        assert_error_contains(
+            founder.get_exit().expect("the founder runs"),
+            r#"join = ["host0:7000", "host"#,
+        );
+        founder.update_options(|options| options.cluster.join_addresses.push("host1:7000".into()));
+        founder.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
 fn unchanged_founder_joins_the_cluster_that_lists_its_address() {
     for has_rebooted in [false, true] {
         run_seeds(async |simulation| {
