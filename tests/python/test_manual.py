@@ -235,6 +235,28 @@ def test_point_in_time_restore(cluster: SecureCluster) -> None:
     page.assert_all_commands_ran()
 
 
+def test_repair_of_a_bad_feed_keeps_large_integers(tmp_path: Path) -> None:
+    page, port = ManualPage("docs/backups.md", tmp_path), find_base_port()
+    page.replacements["/mnt/shared/"] = ""
+    for offset, name in enumerate(PORT_NAMES):
+        page.environment[f"LIVESHARD_{name.upper()}_ADDR"] = f"127.0.0.1:{port + offset}"
+    blocks = ManualPage("docs/runbooks.md", tmp_path).list_blocks("sh")
+    [repair_command] = [block for block in blocks if "products_restored" in block]
+    point = {"id": 11400714819323198485, "vector": [1, 1], "payload": {"seller": 2**53 + 1}}
+    command = "liveshard serve --data-dir data --bootstrap --backup-store /"
+    with run_server(page, command, port) as http:
+        for name, payload in [("products", {}), ("products_restored", point["payload"])]:
+            body = {"vectors": {"size": 2, "distance": "Dot"}}
+            http.put(f"/collections/{name}", json=body).raise_for_status()
+            body = {"points": [point | {"payload": payload}]}
+            http.put(f"/collections/{name}/points", json=body).raise_for_status()
+        repair_command = repair_command.replace("[5, 6]", f"[{point['id']}]")
+        subprocess.run(["bash", "-c", repair_command], env=page.environment, check=True)
+        body = {"with_payload": True, "with_vector": True}
+        response = http.post("/collections/products/points/scroll", json=body).raise_for_status()
+    assert response.json()["result"]["points"] == [point]
+
+
 def test_splits(tmp_path: Path, cluster: SecureCluster) -> None:
     page, http = ManualPage("docs/splits.md", tmp_path), cluster.connect_http(0)
     page.environment = cluster.page.environment

@@ -15,7 +15,9 @@ pub(super) struct Deletion {
     pub collection_name: String,
     pub shape: String,
     pub request_count: u64,
+    /// The start of the first request, before which none of its points was deleted.
     pub first_time: SystemTime,
+    /// The end of the last request.
     pub last_time: SystemTime,
     pub map_version: MapVersion,
 }
@@ -27,8 +29,9 @@ impl Deletion {
         match self.request_count {
             1 => message,
             count => format!(
-                "{message} {count} times since {}",
-                format_time(self.first_time)
+                "{message} {count} times since {}, until {}",
+                format_time(self.first_time),
+                format_time(self.last_time)
             ),
         }
     }
@@ -78,7 +81,7 @@ impl DeletionList {
                 collection_name: Some(deletion.collection_name.clone()),
                 ..Event::default()
             };
-            RecordedEvent::new(deletion.last_time, deletion.map_version, event)
+            RecordedEvent::new(deletion.first_time, deletion.map_version, event)
         };
         self.0.iter().map(convert_deletion).collect()
     }

@@ -254,7 +254,7 @@ impl<'a> RequestTimer<'a> {
             collection_name: summary.collection.get_name().into(),
             shape: summary.shape.clone(),
             request_count: 1,
-            first_time: time,
+            first_time: time - self.start_time.elapsed(),
             last_time: time,
             map_version: self.server.metrics.get_map_version(),
         };
