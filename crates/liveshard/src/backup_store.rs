@@ -77,17 +77,42 @@ impl HttpService for RetryingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut backoff = Backoff::for_bulk_io().with_timeout(RETRY_TIMEOUT);
         loop {
-            let result = self.client.execute(request.clone()).await;
-            let is_reachable = self.has_received_response.fetch_or(result.is_ok(), Relaxed);
-            let is_transient = match &result {
-                Ok(response) => matches!(response.status().as_u16(), 429 | 500 | 502..=504),
-                Err(error) => is_reachable && error.kind() != HttpErrorKind::Decode,
-            };
+            let (result, is_transient) = self.send_request(request.clone()).await;
             if !is_transient || backoff.is_expired() {
                 return result;
             }
             drop(result);
             backoff.wait_for_retry().await;
+        }
+    }
+}
+
+impl RetryingClient {
+    /// Also returns whether the result is a transient failure. It reads the body of a listing, because
+    /// `object_store` resumes only the body of an object.
+    async fn send_request(&self, request: HttpRequest) -> (Result<HttpResponse, HttpError>, bool) {
+        let is_listing = (request.uri().query()).is_some_and(|query| query.contains("list-type="));
+        let result = self.client.execute(request).await;
+        let is_reachable = self.has_received_response.fetch_or(result.is_ok(), Relaxed);
+        let response = match result {
+            Ok(response) => response,
+            Err(error) => {
+                let is_transient = is_reachable && error.kind() != HttpErrorKind::Decode;
+                return (Err(error), is_transient);
+            }
+        };
+        let status = response.status().as_u16();
+        if status != 400 && !(status == 200 && is_listing) {
+            return (Ok(response), matches!(status, 429 | 500 | 502..=504));
+        }
+        let (head, body) = response.into_parts();
+        match body.bytes().await {
+            Ok(body) => {
+                let is_timeout = status == 400
+                    && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>");
+                (Ok(HttpResponse::from_parts(head, body.into())), is_timeout)
+            }
+            Err(error) => (Err(error), true),
         }
     }
 }
@@ -147,6 +172,8 @@ pub fn open_backup_store(location: &str) -> Result<BackupStore> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
     use object_store::client::HttpRequestBody;
     use reqwest::StatusCode;
     use tokio::time::Instant;
@@ -202,6 +229,40 @@ mod tests {
                 true => Err(HttpError::new(self.1, std::io::Error::other("no backend"))),
                 false => Ok(HttpResponse::new(String::new().into())),
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn listing_is_repeated_after_an_interrupted_body_or_a_request_timeout() {
+        let timeout_body = "<Error><Code>RequestTimeout</Code></Error>";
+        for (first_response, expected_body) in [
+            ((200, "partial", 100), "complete"),
+            ((400, timeout_body, timeout_body.len()), "complete"),
+            ((400, "invalid", 7), "invalid"),
+        ] {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let uri = format!("http://{}/?list-type=2", listener.local_addr().unwrap());
+            std::thread::spawn(move || {
+                for (status, body, length) in [first_response, (200, "complete", 8)] {
+                    let (mut stream, _) = listener.accept().unwrap();
+                    BufReader::new(&stream)
+                        .lines()
+                        .find(|line| line.as_ref().unwrap().is_empty());
+                    let head = format!(
+                        "HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {length}"
+                    );
+                    write!(stream, "{head}\r\n\r\n{body}").unwrap();
+                }
+            });
+            let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+            let client = RetryingClient {
+                client: HttpClient::new(client.build().unwrap()),
+                has_received_response: true.into(),
+            };
+            let mut request = HttpRequest::new(HttpRequestBody::empty());
+            *request.uri_mut() = uri.parse().unwrap();
+            let response = client.call(request).await.unwrap();
+            assert_eq!(response.into_body().bytes().await.unwrap(), expected_body);
         }
     }
 
