@@ -97,6 +97,9 @@ scenarios and workloads, but not their traces.
 
 ## What remains
 
+This list is that of release 0.4.0. [The cluster's time](cluster-clock.md) and [the histories of an archive](archive-histories.md) have since replaced the use of
+local clocks and the choice among forks, a split waits for the store, and `backup verify` reads segments.
+
 - No shard of several GB and no day of log has been replayed. A replay is one task per replica, and validates its points before and after.
 - A restore shows all its bytes as staged during the replay, and restarts the replay after a crash.
 - A wrong clock is not detected. A node that is an hour ahead ends replays early for that hour, without an error.

@@ -155,6 +155,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/CollectionName"
         - $ref: "#/components/parameters/SourceClusterId"
+        - $ref: "#/components/parameters/SourceBackup"
       responses:
         "200": { $ref: "#/components/responses/WindowList" }
         default: { $ref: "#/components/responses/Error" }
@@ -165,6 +166,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/CollectionName"
         - $ref: "#/components/parameters/SourceClusterId"
+        - $ref: "#/components/parameters/SourceBackup"
         - $ref: "#/components/parameters/DryRun"
         - $ref: "#/components/parameters/Wait"
       requestBody:
@@ -354,6 +356,11 @@ components:
       name: source_cluster_id
       in: query
       description: The cluster that archived the collection. Defaults to this one, or else to the only one.
+      schema: { type: string }
+    SourceBackup:
+      name: source_backup
+      in: query
+      description: Use only this scheduled backup and its log, which selects one of several histories.
       schema: { type: string }
     Wait:
       name: wait
@@ -812,6 +819,7 @@ components:
         backup_age_seconds: { type: [integer, "null"] }
         archive_lag_seconds: { type: [integer, "null"] }
         needs_backup: { type: boolean, description: "The present is in a gap, which the next backup ends" }
+        fork_time: { type: string, description: "Until when a copy of the cluster wrote the archive. No backup expires while it is present" }
         windows: { type: array, items: { $ref: "#/components/schemas/Window" } }
     Window:
       type: object

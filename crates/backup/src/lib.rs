@@ -23,14 +23,14 @@ pub use archive::{ArchiveReader, compute_checksum, stream_archive};
 pub use checkpoint_archive::stream_checkpoint_archive;
 pub use index::{SnapshotFile, SnapshotIndex, list_files};
 pub use log_archive::{
-    ArchiveBase, ChainLink, LogReplay, ScheduledBackup, SegmentKey, SegmentKind, compute_windows,
-    merge_windows, reaches_cursors,
+    ArchiveBase, ChainLink, Coverage, Forks, HistoryScope, LogReplay, ScheduledBackup, SegmentKey,
+    SegmentKind, ShardPath, merge_windows,
 };
 pub use plan::BackupPlan;
 pub use protocol::get_directory;
 pub use reader::SnapshotReader;
 pub use repository::Repository;
-pub use store::BackupStore;
+pub use store::{BackupStore, Damage};
 pub use summary::BackupSummary;
 
 #[derive(Clone, Debug, Default)]

@@ -22,7 +22,10 @@ use liveshard_storage::{Checkpoint, FileDescriptor};
 use liveshard_transfer::{ArchivedLog, ChunkSource, ShardSnapshot, SnapshotSources};
 use liveshard_transport::{Rpc, Transport};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 use crate::{
     BackupOptions, BackupPlan, BackupStore, SnapshotIndex, SnapshotReader,
@@ -49,6 +52,7 @@ pub struct Repository {
     options: BackupOptions,
     seeds: Arc<Mutex<BTreeMap<GlobalShardId, Weak<SnapshotContents>>>>,
     failures: Option<Arc<Mutex<HolderFailures>>>,
+    pub(crate) listing_permit: Arc<Semaphore>,
 }
 
 impl Repository {
@@ -66,6 +70,7 @@ impl Repository {
             options,
             seeds: Arc::default(),
             failures: None,
+            listing_permit: Arc::new(Semaphore::new(1)),
         };
         protocol::register_handlers(&repository);
         repository
@@ -228,6 +233,7 @@ impl Repository {
         {
             return Ok(());
         }
+        self.record_failure(holder_id, request.file.hash);
         Err(Error::Internal(format!(
             "Peer {holder_id} uploaded file {}, but peer {} does not find it. Either the backup \
              has been deleted, or --backup-store does not name the same storage on both nodes",
@@ -353,8 +359,11 @@ impl Repository {
             store.require_no_tombstone(&upload.backup_name).await?;
             result = self.call_with_retries(node_id, request).await;
         }
-        // Errors of the store have other kinds.
-        if matches!(result, Err(_) | Ok(Err(Error::Internal(_)))) {
+        // An error of the store is a failure of `node_id` if this node reaches the store.
+        let is_remote = node_id != self.cluster.get_node_id();
+        if matches!(result, Err(_) | Ok(Err(Error::Internal(_))))
+            || is_remote && matches!(result, Ok(Err(Error::Unavailable(_))))
+        {
             store.require_no_tombstone(&upload.backup_name).await?;
             self.record_failure(node_id, hash);
         }
@@ -410,8 +419,7 @@ impl SnapshotSources for Repository {
         let Some(replay) = SnapshotIndex::from_bytes(&contents.index)?.replay else {
             return Ok(None);
         };
-        let log = (self.require_store()?).open_log(&self.runtime, replay, shard_id);
-        log.await.map(Some)
+        self.open_replay(replay, shard_id).await.map(Some)
     }
 
     fn get_layout(

@@ -8,7 +8,8 @@
 //!   the plan. Earlier releases leave it empty, and never read it.
 //! - `deleted/<name>` is a permanent tombstone, which overrides the other objects.
 //! - `damaged/<name>` records a failed read in a backup that needs files of `name`. A reader may end
-//!   at its first error, so all those files are suspect, and no later backup shares one.
+//!   at its first error, so all those files are suspect, and no later backup shares one. It is empty
+//!   unless the read was one of the backup `name` itself.
 //!
 //! A backup shares files only with its parent, and only if the parent has no tombstone after the
 //! backup's own plan is written. A deletion writes its tombstone before it reads the plans. So
@@ -56,6 +57,17 @@ const PARALLEL_REQUEST_COUNT: usize = 16;
 const PARALLEL_PLAN_COUNT: usize = 2;
 const MAX_SCAN_ATTEMPT_COUNT: u32 = 10;
 
+/// What the markers show of one backup, in the order in which a restore prefers backups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Damage {
+    #[default]
+    None,
+    /// A read of a backup that shares some of its files has failed.
+    Suspected,
+    /// One of its own reads has failed.
+    Found,
+}
+
 /// Several clusters may share one store. Clones are cheap.
 #[derive(Clone, Debug)]
 pub struct BackupStore {
@@ -94,6 +106,11 @@ impl BackupStore {
     /// Includes incomplete backups, and reads no plan.
     pub async fn list_backup_names(&self) -> Result<BTreeSet<String>> {
         self.list_names(PLANS_PREFIX).await
+    }
+
+    /// A directory whose file system is not mounted is a store without backups.
+    pub async fn has_complete_backup(&self) -> Result<bool> {
+        Ok((self.stream_objects(COMPLETED_PREFIX).try_next().await?).is_some())
     }
 
     /// Omits a backup that has neither a valid summary nor a valid plan.
@@ -377,7 +394,14 @@ impl BackupStore {
                 result.map_err(convert_error)?;
                 part = next_part?;
             }
-            upload.complete().await.map(drop).map_err(convert_error)
+            match upload.complete().await.map_err(convert_error) {
+                // The response was lost, and the repeated request has found no running upload.
+                Err(Error::NotFound(cause)) => match self.has_file(uploader, file).await? {
+                    true => Ok(()),
+                    false => Err(Error::NotFound(cause)),
+                },
+                result => result.map(drop),
+            }
         };
         let result = upload_parts.await;
         if result.is_err()
@@ -409,12 +433,29 @@ impl BackupStore {
     }
 
     async fn write_damage_markers(&self, plan: &BackupPlan) -> Result<()> {
-        let uploaders = BTreeSet::from_iter(plan.files.values().map(|(_, name)| name.clone()));
-        let names = &uploaders - &self.list_names(DAMAGED_PREFIX).await?;
-        let writes = stream::iter(names).map(|name| async move {
-            self.write_object(DAMAGED_PREFIX, &name, Bytes::new()).await
+        let uploaders = (plan.files.values()).map(|(_, name)| (name.clone(), Damage::Suspected));
+        let mut damages = BTreeMap::from_iter(uploaders);
+        // Only a restore to a time chooses among backups.
+        damages.extend((plan.base.as_ref()).map(|_| (plan.name.clone(), Damage::Found)));
+        let stored_damages = self.list_damages().await?;
+        damages.retain(|name, damage| stored_damages.get(name) < Some(&*damage));
+        let writes = stream::iter(damages).map(|(name, damage)| async move {
+            let content = if damage == Damage::Found { "found" } else { "" };
+            (self.write_object(DAMAGED_PREFIX, &name, content.into())).await
         });
         writes.buffered(PARALLEL_REQUEST_COUNT).try_collect().await
+    }
+
+    pub(crate) async fn list_damages(&self) -> Result<BTreeMap<String, Damage>> {
+        let markers = self.objects.list(Some(&DAMAGED_PREFIX.into()));
+        let damages = markers.map_ok(|marker| {
+            let name = marker.location.filename().unwrap_or_default().to_owned();
+            match marker.size {
+                0 => (name, Damage::Suspected),
+                _ => (name, Damage::Found),
+            }
+        });
+        damages.try_collect().await.map_err(convert_error)
     }
 
     /// Returns `read_error`, extended with the remedy if a marker cannot be written.
@@ -489,14 +530,21 @@ impl BackupStore {
     /// Returns each summary with whether its backup is complete, oldest first.
     pub(crate) async fn list_summaries(&self) -> Result<Vec<(BackupSummary, bool)>> {
         let completed_names = &self.list_names(COMPLETED_PREFIX).await?;
+        let plan_names = self.list_names(PLANS_PREFIX).await?;
         let deleted_names = self.list_names(DELETED_PREFIX).await?;
-        let names = &self.list_names(PLANS_PREFIX).await? - &deleted_names;
+        let mut names = &plan_names - &deleted_names;
+        // Either object shows that a backup exists, so one incomplete listing hides none.
+        for name in &(completed_names - &plan_names) - &deleted_names {
+            if self.has_object(PLANS_PREFIX, &name).await? {
+                names.insert(name);
+            }
+        }
+        // The plan replaces a summary that is missing, corrupt or unreadable.
         let reads = stream::iter(&names & completed_names).map(|name| async move {
-            let content = ignore_not_found(self.read_object(COMPLETED_PREFIX, &name).await)?;
-            let summary = content.and_then(|content| BackupSummary::from_bytes(&content).ok());
-            Ok::<_, Error>(summary.map(|summary| (name, summary)))
+            let content = self.read_object(COMPLETED_PREFIX, &name).await.ok()?;
+            Some((name, BackupSummary::from_bytes(&content).ok()?))
         });
-        let stored_summaries: Vec<_> = reads.buffered(PARALLEL_REQUEST_COUNT).try_collect().await?;
+        let stored_summaries: Vec<_> = reads.buffered(PARALLEL_REQUEST_COUNT).collect().await;
         let mut summaries = BTreeMap::from_iter(stored_summaries.into_iter().flatten());
         let mut remaining_names = names;
         remaining_names.retain(|name| !summaries.contains_key(name));
@@ -517,7 +565,9 @@ impl BackupStore {
     async fn read_valid_plan(&self, name: &str) -> Result<Option<BackupPlan>> {
         match self.read_plan(name).await {
             Ok(plan) => Ok(Some(plan)),
-            Err(error @ Error::Unavailable(_)) => Err(error),
+            Err(Error::Unavailable(cause)) => Err(Error::Unavailable(format!(
+                "Cannot read the plan of backup `{name}`. {cause}"
+            ))),
             Err(error) => {
                 tracing::warn!(%error, "ignoring a backup");
                 Ok(None)

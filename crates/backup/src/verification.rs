@@ -43,7 +43,8 @@ struct Verification<'a> {
 }
 
 impl Repository {
-    /// Reads every file of the backup `name`, and returns one message per missing or corrupt one.
+    /// Reads every file of the backup `name` and the segments that follow it. Returns one message per
+    /// missing or corrupt file, and per corrupt segment.
     pub async fn verify_backup(&self, name: &str) -> Result<Vec<String>> {
         let source = self.require_store()?.open_backup(name).await?;
         let verification = Verification {
@@ -64,6 +65,9 @@ impl Repository {
         drop(manifests);
         verification.verify_files().await?;
         let mut messages = verification.messages.into_inner();
+        if let Some(base) = &source.plan.base {
+            messages.extend(self.require_store()?.verify_segments(base).await?);
+        }
         messages.sort();
         Ok(messages)
     }

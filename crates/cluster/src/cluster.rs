@@ -35,6 +35,7 @@ pub struct Cluster {
     pub(crate) verification_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     pub(crate) stop_progress: Arc<StopProgress>,
     majority_delegation: Arc<MajorityDelegation>,
+    pub(crate) clock: Arc<crate::ClusterClock>,
 }
 
 /// Why the node cannot continue under its id.
@@ -64,6 +65,7 @@ impl Cluster {
             verification_times: Arc::default(),
             stop_progress: Arc::default(),
             majority_delegation: MajorityDelegation::start(&membership),
+            clock: crate::ClusterClock::start(&membership),
         };
         cluster.identify_earlier_replicas();
         let runtime = &membership.runtime;

@@ -9,6 +9,7 @@
 //! `cluster.submit_join` delays a join that is already being announced.
 
 mod admission;
+mod clock;
 mod cluster;
 mod conflicts;
 mod controller;
@@ -51,6 +52,7 @@ mod unknown_voters;
 mod upgrade;
 mod verification;
 
+pub use clock::{ClusterClock, ClusterTime};
 pub use cluster::{Cluster, Exit};
 pub use conflicts::{Conflict, ConflictEffect};
 pub use first_peers::PeerMarkers;

@@ -64,6 +64,16 @@ pub fn find_nearest_lists(table: &CentroidTable, point: &Query) -> Vec<ScoredLis
 }
 
 impl Codebook {
+    /// Whether `encoded` has the layout and the lists of this codebook. Its codes can still be wrong.
+    pub fn is_encoding_valid(&self, encoded: &EncodedVector) -> bool {
+        let layout = self.get_layout();
+        encoded.0.len()
+            == size_of::<Header>() + 2 * layout.get_entry_bytes() + layout.get_refinement_bytes()
+            && encoded.0.starts_with(bytemuck::bytes_of(&layout))
+            && (encoded.to_row_codes(0).lists.iter())
+                .all(|&list| (list as usize) < self.get_list_count())
+    }
+
     pub fn encode_vector(&self, vector: &[f32]) -> EncodedVector {
         let point = self.space.prepare_point(vector);
         let nearest_lists = find_nearest_lists(&self.table, &point);

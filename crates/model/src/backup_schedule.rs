@@ -50,6 +50,12 @@ pub struct RestoreWindow {
     pub end_time: Duration,
 }
 
+impl RestoreWindow {
+    pub fn contains_time(self, time: Duration) -> bool {
+        (self.start_time..=self.end_time).contains(&time)
+    }
+}
+
 impl fmt::Display for RestoreWindow {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [start, end] = [self.start_time, self.end_time].map(format_unix_time);
@@ -86,6 +92,10 @@ pub struct ScheduleOverview {
     pub archive_lag_seconds: Option<u64>,
     /// The present is in a gap, which the next backup ends.
     pub needs_backup: bool,
+    /// The latest time at which another history of the cluster, from copied or older disks, has written
+    /// the archive. No backup expires while it is present.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fork_time: Option<String>,
     /// Oldest first. No restore reaches a time between two windows.
     pub windows: Vec<WindowOverview>,
 }
@@ -109,7 +119,11 @@ impl ScheduleOverview {
                 "has had no backup for {age_seconds} s, expected one every {} s",
                 self.interval_seconds
             ),
-            _ => return None,
+            _ => format!(
+                "expires no backup, because a copy of this cluster, or the cluster before its return to old \
+                 disks, wrote its log archive until {}. Give a copy another backup store",
+                self.fork_time.as_ref()?
+            ),
         };
         Some(format!("collection `{}` {problem}", self.collection_name))
     }
@@ -122,6 +136,8 @@ pub struct ArchiveSource {
     pub collection_name: String,
     /// Defaults to this cluster, or else to the only one that has archived the name.
     pub cluster_id: Option<ClusterId>,
+    /// Limits the source to this backup and its log, which selects one of several histories.
+    pub backup_name: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

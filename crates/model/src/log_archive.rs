@@ -9,6 +9,9 @@ use crate::{
     ArchiveId, ChainId, CollectionConfig, ContentHash, MapVersion, SegmentId, ShardSchema,
 };
 
+/// A time that is this far ahead of the present was read from a wrong clock.
+pub const MAX_CLOCK_LEAD: Duration = Duration::from_secs(60);
+
 /// The end of a shard's chain: the segments that hold a range of its log without a gap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveCursor {

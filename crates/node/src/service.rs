@@ -87,7 +87,7 @@ impl Service for Node {
     async fn delete_collection(&self, name: &str, force: bool) -> Result<bool> {
         let name = name.to_owned();
         self.run_to_completion(|components| async move {
-            liveshard_snapshot::flush_archive(&components.snapshots, &name).await;
+            liveshard_snapshot::flush_archive(&components.snapshots, &name).await?;
             catalog::delete_collection(&components.catalog, &name, force).await
         })
         .await

@@ -8,7 +8,6 @@ use liveshard_model::{
     ArchiveCursor, ChainCutover, ChainId, ChildChains, CollectionId, ConfigRecord, MapVersion,
     SegmentId, ShardId, Tagged, truncate_to_micros,
 };
-use liveshard_runtime::Runtime;
 use liveshard_shard_map::ShardMap;
 use serde::{Deserialize, Serialize};
 
@@ -121,20 +120,31 @@ pub enum CommandKind {
 }
 
 impl ShardCommand {
-    /// Like `to_bytes`, with a `CommandStamp` if the collection has a backup schedule in `map`.
+    /// Like `to_bytes`, with a `CommandStamp` if `time`, the result of `ClusterClock::read_stamp_time`
+    /// for `map`, is set.
     pub fn to_stamped_bytes(
         &self,
-        runtime: &Runtime,
+        time: Option<Duration>,
         map: &ShardMap,
         collection_id: CollectionId,
     ) -> Bytes {
-        let collection = map.collections.get(&collection_id);
-        let Some(collection) = collection.filter(|collection| collection.backup_schedule.is_some())
-        else {
+        let Some((collection, time)) = map.collections.get(&collection_id).zip(time) else {
             return self.to_bytes();
         };
-        let time = runtime.get_unix_time();
         let stamp = match self {
+            Self::Archive(Tagged(ArchiveChange::Start {
+                cursor,
+                minimum_map_version,
+            })) => {
+                let change = ArchiveChange::Start {
+                    cursor: ArchiveCursor {
+                        end_time: truncate_to_micros(time),
+                        ..*cursor
+                    },
+                    minimum_map_version: *minimum_map_version,
+                };
+                return Self::Archive(Tagged(change)).to_bytes();
+            }
             Self::Archive(_) => return self.to_bytes(),
             // The archive lacks a fence that reaches a parent after its cutover.
             Self::RaiseMinimumMapVersion(_) | Self::SetSchema(_) | Self::Split(_) => {
@@ -172,6 +182,7 @@ impl CommandKind {
 
 impl ShardReplica {
     /// Returns the command that starts or ends the shard's chain, if `map` requires one.
+    /// `to_stamped_bytes` dates a new chain.
     pub fn plan_archive_change(&self, map: &ShardMap) -> Option<ShardCommand> {
         let (key, runtime) = (self.get_key(), self.get_store().get_runtime());
         let change = match self.get_archive_cursor() {
@@ -191,7 +202,7 @@ impl ShardReplica {
                         idle_segment_id: None,
                         log_index: 0,
                         cutover: None,
-                        end_time: truncate_to_micros(runtime.get_unix_time()),
+                        end_time: Duration::ZERO,
                     },
                     minimum_map_version: schedule.created_version,
                 }

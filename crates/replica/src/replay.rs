@@ -3,13 +3,13 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, Result};
+use liveshard_model::{Error, MapVersion, Result, Tagged};
 use liveshard_replication::{CommandFilter, InitialState, OrphanLog, StateMachine};
 use liveshard_storage::{Checkpoint, ReplicaStore, View};
 use tokio::sync::SetOnce;
 
 use crate::{
-    ChildStore,
+    ChildStore, CommandStamp, ShardCommand,
     checkpoint_state::CheckpointState,
     restore_state::RestoreState,
     shard_replica::{find_max_version, load_state},
@@ -58,23 +58,48 @@ impl Replayer {
         Ok(filter.transpose()?.unwrap_or_default())
     }
 
-    /// Returns false, and changes nothing, if `command` has a time after `end_time`.
-    pub async fn apply_command(
+    /// Validates and applies a command from a backup store. Returns its time, and changes nothing, if
+    /// that follows `end_time`.
+    pub async fn apply_archived_command(
         &mut self,
         index: u64,
         command: Bytes,
         end_time: Duration,
-    ) -> Result<bool> {
-        let (command, stamp) = self.machine.decode_command(command).await?;
-        if (stamp.as_ref()).is_some_and(|stamp| stamp.get_time() > end_time) {
-            return Ok(false);
+    ) -> Result<Option<Duration>> {
+        let (mut command, stamp) = self.machine.decode_command(command).await?;
+        let time = stamp.as_ref().map(CommandStamp::get_time);
+        if time > Some(end_time) {
+            return Ok(time);
         }
+        let validation = match &mut command {
+            ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. } => {
+                self.get_store().prepare_imported_write(write)
+            }
+            ShardCommand::SetSchema(Tagged(schema)) => (schema.vectors.iter())
+                .try_for_each(|(name, params)| params.validate_for_name(name)),
+            _ => Ok(()),
+        };
+        validation.map_err(|error| {
+            Error::InvalidInput(format!(
+                "entry {index} of the log archive is invalid: {error}"
+            ))
+        })?;
+        self.execute_command(index, command, stamp).await?;
+        Ok(None)
+    }
+
+    async fn execute_command(
+        &mut self,
+        index: u64,
+        command: ShardCommand,
+        stamp: Option<CommandStamp>,
+    ) -> Result<()> {
         (self.machine)
             .execute_command(index, command, stamp.is_some())
             .await?;
         self.log_index = self.log_index.max(index);
         self.command_count += 1;
-        Ok(true)
+        Ok(())
     }
 
     /// Applies all commands of `log` that follow the store's first checkpoint, or the start of its child.
@@ -82,7 +107,8 @@ impl Replayer {
         let initial_state = (self.replication_state.clone())
             .map(|replication_state| InitialState::Checkpoint { replication_state });
         for (id, command) in log.into_commands(initial_state)? {
-            (self.apply_command(id.index, command, Duration::MAX)).await?;
+            let (command, stamp) = self.machine.decode_command(command).await?;
+            self.execute_command(id.index, command, stamp).await?;
         }
         Ok(())
     }

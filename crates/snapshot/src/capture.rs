@@ -84,17 +84,17 @@ pub(crate) async fn capture_shards(
     shard_id: Option<ShardId>,
     preferred_ids: &BTreeMap<ShardId, NodeId>,
 ) -> Result<Capture> {
+    let lease = SnapshotLease::begin_snapshot(snapshots).await?;
     let mut index = SnapshotIndex {
         cluster_id: snapshots.cluster.load_map().cluster_id,
         collection_id: collection.id,
         collection_name: collection.name.clone(),
-        creation_time: snapshots.runtime.get_unix_time(),
+        creation_time: lease.start_time,
         config: collection.config.clone(),
         codebooks: collection.codebooks.clone(),
         manifests: BTreeMap::new(),
         replay: None,
     };
-    let lease = SnapshotLease::begin_snapshot(snapshots).await?;
     check_restores(&snapshots.cluster.load_map(), collection, shard_id)?;
     // The map now has every switch that precedes the request. A former parent lacks the later writes.
     if (snapshots.cluster.load_map()).is_collection_hidden(collection.id) {
@@ -145,7 +145,7 @@ pub(crate) async fn capture_shards(
         )));
     }
     let config_record = (map.collections.get(&collection.id))
-        .map(|current| current.to_config_record(map.version, snapshots.runtime.get_unix_time()));
+        .map(|current| current.to_config_record(map.version, lease.start_time));
     drop(map);
 
     let location = FileLocation::Snapshot {

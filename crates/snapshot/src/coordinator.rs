@@ -1,9 +1,10 @@
 //! The state that the snapshot and backup requests of a node share.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use liveshard_backup::Repository;
 use liveshard_cluster::Cluster;
+use liveshard_model::{Result, truncate_to_micros};
 use liveshard_runtime::Runtime;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -32,5 +33,11 @@ impl SnapshotCoordinator {
             cluster,
             repository,
         })
+    }
+
+    /// Returns the cluster's time, with the precision of the archive.
+    pub(crate) async fn read_time(&self) -> Result<Duration> {
+        let time = self.cluster.get_clock().read_time().await?;
+        Ok(truncate_to_micros(time.unix_time))
     }
 }

@@ -1,6 +1,9 @@
 //! The lifetime of an unpublished snapshot.
 
-use std::{sync::Arc, time::UNIX_EPOCH};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use liveshard_model::{Result, SnapshotId};
 use liveshard_shard_map::SnapshotCommand;
@@ -14,12 +17,13 @@ pub(crate) struct SnapshotLease {
     pub id: SnapshotId,
     /// Sorts by time, and is unique across clusters.
     pub name: String,
+    pub start_time: Duration,
 }
 
 impl SnapshotLease {
     pub async fn begin_snapshot(snapshots: &Arc<SnapshotCoordinator>) -> Result<Self> {
-        let time =
-            humantime::format_rfc3339_seconds(UNIX_EPOCH + snapshots.runtime.get_unix_time());
+        let start_time = snapshots.read_time().await?;
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + start_time);
         let time = time.to_string().replace(['T', ':', 'Z'], "-");
         let name = format!("{time}{:016x}", snapshots.runtime.generate_random_u64());
         snapshots.leased_snapshot_names.lock().insert(name.clone());
@@ -27,6 +31,7 @@ impl SnapshotLease {
             snapshots: snapshots.clone(),
             id: SnapshotId::default(),
             name: name.clone(),
+            start_time,
         };
         let command = SnapshotCommand::BeginSnapshot {
             name,

@@ -12,7 +12,7 @@ use crate::{
     capture::check_restores,
     catalog::{create_snapshot_with_failover, find_snapshot, resolve_scope},
     coordinator::SnapshotCoordinator,
-    log_archive::release_archive,
+    log_archive::{release_archive, start_passes},
 };
 
 pub async fn create_snapshot(
@@ -63,7 +63,12 @@ pub async fn verify_backup(
     snapshots: Arc<SnapshotCoordinator>,
     name: String,
 ) -> Result<Vec<String>> {
-    snapshots.repository.verify_backup(&name).await
+    let messages = snapshots.repository.verify_backup(&name).await?;
+    if !messages.is_empty() {
+        // A scheduled backup may share the damaged files.
+        start_passes(&snapshots, |_| true);
+    }
+    Ok(messages)
 }
 
 pub async fn delete_backup(snapshots: Arc<SnapshotCoordinator>, name: String) -> Result<()> {

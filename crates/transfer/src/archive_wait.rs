@@ -1,15 +1,16 @@
-//! Keeps a transfer from taking away the only entries that a log archive lacks. A new replica has no
-//! entry before its checkpoint, and may replace all replicas that do.
+//! Keeps a transfer or a split from taking away the only entries that a log archive lacks. A new replica
+//! has no entry before its checkpoint, and may replace all replicas that do.
 
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{GlobalShardId, NodeId};
+use liveshard_shard_map::{ShardMap, Split, SplitStage};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{context::Context, peer::call_peer};
+use crate::{CursorReports, context::Context, peer::call_peer};
 
 /// An unreachable store delays each install by this time, and can then leave a gap in the archive.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +31,7 @@ impl Rpc for IsEntryArchived {
 }
 
 pub(crate) fn register_handler(context: &Arc<Context>) {
+    crate::archive_cursors::register_handler(context);
     let handler = context.clone();
     (context.transport).register_handler(move |_, request: IsEntryArchived| {
         let replica = handler.find_replica(request.global_shard_id);
@@ -39,6 +41,21 @@ pub(crate) fn register_handler(context: &Arc<Context>) {
                     .is_none_or(|cursor| cursor.log_index >= request.log_index)
         }))
     });
+}
+
+/// Returns the reports of the cursors if the retirement of the parents of `split` would leave a gap in their
+/// log archive. A parent whose log exceeds its budget ends its chain, and so does the removal of the schedule.
+pub(crate) async fn find_unarchived_parents(
+    context: &Context,
+    map: &ShardMap,
+    split: &Split,
+) -> Option<CursorReports> {
+    let SplitStage::Finishing { .. } = split.stage else {
+        return None;
+    };
+    (map.find_backup_schedule(split.parent_id)).and(map.find_backup_schedule(split.child_id))?;
+    let reports = CursorReports::collect(&context.transport, map).await;
+    (!reports.has_ended_chains(&map.collections[&split.parent_id])).then_some(reports)
 }
 
 /// Precedes the install of the checkpoint at `log_index` from the replicas on `node_ids`.

@@ -6,6 +6,7 @@
 //! status and the files on disk, so a restart and a skipped map version need no special case.
 //! See `journal/decisions/staged-install.md`.
 
+mod archive_cursors;
 mod archive_wait;
 mod chunk_source;
 mod codebooks;
@@ -38,6 +39,7 @@ mod test_files;
 mod unlogged_transfers;
 mod write_limits;
 
+pub use archive_cursors::CursorReports;
 pub use chunk_source::{ChunkSource, stream_chunks};
 pub use log_replay::{ArchivedLog, ShardLog};
 pub use reconciler::Reconciler;

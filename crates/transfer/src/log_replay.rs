@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{TryStreamExt, stream::BoxStream};
-use liveshard_model::{Error, Result, ShardSchema};
+use liveshard_model::{Error, MAX_CLOCK_LEAD, Result, ShardSchema, format_unix_time};
 use liveshard_replica::{Replay, Replayer};
 use liveshard_replication::{CommandFilter, LoggedCommand};
 use liveshard_runtime::{Runtime, SpacePurpose};
@@ -34,6 +34,8 @@ pub struct ArchivedLog {
 
 pub struct ShardLog {
     pub hashes: RangeInclusive<u64>,
+    /// All commands had been committed by this time.
+    pub archived_time: Duration,
     pub segments: BoxStream<'static, Result<Vec<LoggedCommand>>>,
 }
 
@@ -91,12 +93,25 @@ async fn apply_logs(
     log: ArchivedLog,
 ) -> Result<Replay> {
     let (mut filter, mut current_hashes) = (replayer.create_filter()?, None);
-    for ShardLog { hashes, segments } in log.logs {
+    for ShardLog {
+        hashes,
+        archived_time,
+        segments,
+    } in log.logs
+    {
         if current_hashes.replace(hashes.clone()).is_some() {
             replayer.retain_range(hashes).await?;
             filter = replayer.enter_child().await?;
         }
-        if !apply_segments(runtime, replayer, &mut filter, segments, log.end_time).await? {
+        let replay = apply_segments(runtime, replayer, &mut filter, segments, log.end_time);
+        if let Some(time) = replay.await? {
+            if time > archived_time + MAX_CLOCK_LEAD {
+                return Err(Error::Internal(format!(
+                    "a wrong clock has dated a write {}, although it was archived by {}. Restore to a time before that write, or after the next backup",
+                    format_unix_time(time),
+                    format_unix_time(archived_time)
+                )));
+            }
             break;
         }
     }
@@ -110,14 +125,14 @@ async fn apply_logs(
     replayer.write_checkpoint().await
 }
 
-/// Returns false if it has stopped at a command after `end_time`.
+/// Returns the time of the first command after `end_time`, at which it stops.
 async fn apply_segments(
     runtime: &Runtime,
     replayer: &mut Replayer,
     filter: &mut CommandFilter,
     mut segments: BoxStream<'static, Result<Vec<LoggedCommand>>>,
     end_time: Duration,
-) -> Result<bool> {
+) -> Result<Option<Duration>> {
     while let Some(commands) = segments.try_next().await? {
         runtime.pass_failpoint("restore.replay_segment").await;
         // A write waits for disk space without a timeout, and takes the memory that it needs.
@@ -131,9 +146,11 @@ async fn apply_segments(
         }
         for logged in commands {
             if filter.admit_command(&logged)
-                && !(replayer.apply_command(logged.index, logged.command, end_time)).await?
+                && let Some(time) =
+                    (replayer.apply_archived_command(logged.index, logged.command, end_time))
+                        .await?
             {
-                return Ok(false);
+                return Ok(Some(time));
             }
             tokio::task::yield_now().await;
         }
@@ -142,7 +159,7 @@ async fn apply_segments(
             replayer.write_checkpoint().await?;
         }
     }
-    Ok(true)
+    Ok(None)
 }
 
 async fn move_files(

@@ -95,9 +95,15 @@ pub async fn complete_fences(runtime: Runtime, cluster: Cluster, reconciler: Rec
                 && !proposals.contains_key(&key)
                 && replica.get_group().get_status().is_leader
             {
-                let group = replica.get_group().clone();
-                let command = command.to_stamped_bytes(&runtime, &map, key.collection_id);
-                let proposal = async move { drop(group.propose_command(None, command).await) };
+                let (group, clock) = (replica.get_group().clone(), cluster.get_clock().clone());
+                let map = map.clone();
+                let proposal = async move {
+                    if let Ok(time) = clock.read_stamp_time(&map, key.collection_id).await {
+                        let command = command.to_stamped_bytes(time, &map, key.collection_id);
+                        drop(map);
+                        drop(group.propose_command(None, command).await);
+                    }
+                };
                 proposals.insert(key, runtime.spawn_task(proposal));
             }
         }

@@ -73,17 +73,19 @@ pub async fn propose_to_shard(
         collection_id: resolved.collection.id,
         shard_id,
     };
+    let (map, id) = (proposer.cluster.load_map(), resolved.collection.id);
+    let time = proposer
+        .cluster
+        .get_clock()
+        .read_stamp_time(&map, id)
+        .await?;
     let proposal = Proposal {
         global_shard_id,
         request_id: request_lease.get_id(),
         is_growth: command.is_growth(),
-        command: command.to_stamped_bytes(
-            &proposer.runtime,
-            &proposer.cluster.load_map(),
-            resolved.collection.id,
-        ),
+        command: command.to_stamped_bytes(time, &map, id),
     };
-    drop(command);
+    drop((command, map));
     let cached_hint = proposer.leader_hints.lock().get(&global_shard_id).copied();
     // The limit on a shard's writes can tighten between two attempts.
     let get_extra_time = || {

@@ -115,8 +115,10 @@ pub(crate) async fn propose_locally(
     };
     // A recovered shard must not store the write in a column that it is about to remove.
     if let Some(command) = find_missed_schema(&server.cluster, &replica) {
-        let id = replica.get_key().collection_id;
-        let command = command.to_stamped_bytes(&server.runtime, &server.cluster.load_map(), id);
+        let (map, id) = (server.cluster.load_map(), replica.get_key().collection_id);
+        let time = server.cluster.get_clock().read_stamp_time(&map, id).await;
+        let time = time.map_err(|_| ProposalFailure::NoNodeMajority)?;
+        let command = command.to_stamped_bytes(time, &map, id);
         replica.get_group().propose_command(None, command).await?;
     }
     if let Some(memory) = memory {

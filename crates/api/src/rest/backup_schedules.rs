@@ -40,6 +40,7 @@ fn parse_source(call: &Call) -> Result<ArchiveSource> {
     Ok(ArchiveSource {
         collection_name: call.get_collection_name().to_owned(),
         cluster_id: call.parse_query_param("source_cluster_id")?.map(ClusterId),
+        backup_name: call.parse_query_param("source_backup")?,
     })
 }
 

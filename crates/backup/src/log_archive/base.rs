@@ -5,7 +5,7 @@ use std::time::Duration;
 use liveshard_model::{ArchiveId, ChainId, ChildChains, ClusterId, Result, SegmentId};
 use serde::{Deserialize, Serialize};
 
-use crate::BackupStore;
+use crate::{BackupStore, Damage};
 
 /// It is stored by name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,7 @@ pub struct ScheduledBackup {
     pub cluster_id: ClusterId,
     pub collection_name: String,
     pub is_complete: bool,
+    pub damage: Damage,
     pub base: ArchiveBase,
 }
 
@@ -56,9 +57,11 @@ impl BackupStore {
     /// Returns those of all clusters, sorted by `ArchiveBase::time`.
     pub async fn list_scheduled_backups(&self) -> Result<Vec<ScheduledBackup>> {
         let summaries = self.list_summaries().await?.into_iter();
+        let damages = self.list_damages().await?;
         let mut backups = Vec::from_iter(summaries.filter_map(|(summary, is_complete)| {
             Some(ScheduledBackup {
                 base: summary.base?,
+                damage: damages.get(&summary.name).copied().unwrap_or_default(),
                 name: summary.name,
                 cluster_id: summary.cluster_id,
                 collection_name: summary.collection_name,
@@ -69,13 +72,10 @@ impl BackupStore {
         Ok(backups)
     }
 
-    /// Deletes the segments of an archive that precede all its members in `backups`. A backup that begins
-    /// later needs none of them, unless there is no member: its scheduler then takes another.
-    pub async fn expire_archive(
-        &self,
-        archive_id: ArchiveId,
-        backups: &[ScheduledBackup],
-    ) -> Result<()> {
+    /// Deletes the segments of an archive that precede all its backups. A backup that begins later needs
+    /// none of them, unless there is no backup: its scheduler then takes another.
+    pub async fn expire_archive(&self, archive_id: ArchiveId) -> Result<()> {
+        let backups = self.list_scheduled_backups().await?;
         let members = (backups.iter()).filter(|backup| backup.base.archive_id == archive_id);
         let links = members.flat_map(|backup| &backup.base.links);
         let time = links.map(|link| link.start_time).min();

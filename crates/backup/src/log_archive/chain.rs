@@ -1,38 +1,272 @@
-//! The listed segments of one chain. They form a tree: a leader can upload a segment and fail before
-//! it commits the cursor, and a shard can continue from an old disk.
+//! The listed segments of one chain. They form a tree, for two reasons:
+//!
+//! - A leader can upload a segment and fail before it commits the cursor. That segment is a leaf, and
+//!   has the same commands as its siblings.
+//! - A cluster can be copied, or continue from old disks. That is a fork, whose branches have different
+//!   commands. A successor is uploaded only after a commit, so each branch is another history.
 
-use std::{collections::BTreeMap, iter::successors, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use liveshard_model::{ArchiveId, ChildChains, Result, SegmentId};
+use liveshard_model::{ArchiveId, ChainId, ChildChains, RestoreWindow, SegmentId};
 
 use super::{ChainLink, SegmentKey, SegmentKind};
-use crate::BackupStore;
+
+/// Bounds the time from the upload of a segment to its commit, after which its history adds no sibling.
+const MAX_COMMIT_DELAY: Duration = Duration::from_secs(30);
+
+/// A chain of one week has 150,000 segments.
+#[derive(Clone, Copy)]
+struct Segment {
+    id: SegmentId,
+    previous_id: SegmentId,
+    end_micros: u64,
+    /// An index of `SegmentSet::kinds`, or `None` for a predecessor that is not listed.
+    kind_index: Option<u32>,
+}
+
+impl Segment {
+    fn get_end_time(self) -> Duration {
+        Duration::from_micros(self.end_micros)
+    }
+}
+
+/// The result of one or more listings.
+#[derive(Default)]
+pub(super) struct SegmentSet {
+    segments: Vec<Segment>,
+    kinds: Vec<SegmentKind>,
+    corrupt_keys: BTreeMap<SegmentId, SegmentKey>,
+    max_segment_bytes: u64,
+}
+
+impl SegmentSet {
+    /// The peak size of a `Chain` per segment, with the spare capacity of its vectors.
+    pub const SEGMENT_BYTES: u64 = 96;
+
+    pub fn insert_segment(&mut self, key: SegmentKey, size_bytes: u64) {
+        let kind_index =
+            (self.kinds.iter().position(|&kind| kind == key.kind)).unwrap_or_else(|| {
+                self.kinds.push(key.kind);
+                self.kinds.len() - 1
+            });
+        self.max_segment_bytes = self.max_segment_bytes.max(size_bytes);
+        self.segments.push(Segment {
+            id: key.id,
+            previous_id: key.previous_id,
+            end_micros: key.end_time.as_micros() as u64,
+            kind_index: Some(kind_index as u32),
+        });
+    }
+
+    /// The chain treats the segment as missing.
+    pub fn mark_as_corrupt(&mut self, key: SegmentKey) {
+        self.corrupt_keys.insert(key.id, key);
+    }
+
+    pub fn get_segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
+    /// Call it after each listing, and before the methods that find a segment by its id.
+    pub fn sort_by_id(&mut self) {
+        self.segments.sort_unstable_by_key(|segment| segment.id);
+        self.segments.dedup_by_key(|segment| segment.id);
+    }
+
+    /// Returns the latest end time, and whether it is that of a segment that ends a chain and whose
+    /// predecessor is listed or is `start_id`.
+    pub fn find_last_segment(&self, start_id: SegmentId) -> Option<(Duration, bool)> {
+        let last = *(self.segments.iter()).max_by_key(|segment| segment.end_micros)?;
+        let is_complete = matches!(
+            self.get_kind(last),
+            Some(SegmentKind::Idle | SegmentKind::Split(_))
+        ) && (last.previous_id == start_id
+            || self.find_index(last.previous_id).is_some());
+        Some((last.get_end_time(), is_complete))
+    }
+
+    fn find_index(&self, id: SegmentId) -> Option<usize> {
+        (self
+            .segments
+            .binary_search_by_key(&id, |segment| segment.id))
+        .ok()
+    }
+
+    fn get_kind(&self, segment: Segment) -> Option<SegmentKind> {
+        Some(self.kinds[segment.kind_index? as usize])
+    }
+}
+
+/// The index of a branch, and an index of its `segment_indexes`.
+type Position = (u32, u32);
+
+/// The segments of one history, from a root or a fork. At each fork, the earliest history continues its branch.
+struct Branch {
+    /// The position of the fork.
+    parent: Option<Position>,
+    /// Before this time, another history was running.
+    start_time: Duration,
+    /// Each segment is followed by its leaves, and then by its continuation.
+    segment_indexes: Vec<u32>,
+    end_micros: u64,
+    /// The offset of the last segment that ends with a cutover.
+    split_offset: Option<u32>,
+}
+
+/// The times for which one history of a chain has all writes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Span {
+    pub window: RestoreWindow,
+    /// Equal for the spans of one branch.
+    pub branch_id: u64,
+    /// The end time of the segment that this history shares with an earlier one.
+    pub fork_time: Option<Duration>,
+    /// The last segment with commands that a replay to the requested time needs, if `window` has that time.
+    pub last_id: Option<SegmentId>,
+    /// The last segment, and the chains that continue it.
+    pub split: Option<(SegmentId, ChildChains)>,
+}
 
 pub(super) struct Chain {
-    segments: BTreeMap<SegmentId, SegmentKey>,
-    pub(super) max_segment_bytes: u64,
+    archive_id: ArchiveId,
+    chain_id: ChainId,
+    set: SegmentSet,
+    /// Indexed like `SegmentSet::segments`. A member of a cycle of forged names has none.
+    positions: Vec<Option<Position>>,
+    /// A branch follows its parent.
+    branches: Vec<Branch>,
 }
 
 impl Chain {
-    /// Lists the segments that follow the backup of `link`.
-    pub async fn from_store(
-        store: &BackupStore,
+    /// `committed_id` is the segment of this cluster's cursor.
+    pub fn new(
         archive_id: ArchiveId,
-        link: ChainLink,
-    ) -> Result<Self> {
-        let keys = store.list_segments(archive_id, link.chain_id, link.start_time);
-        Ok(Self::from_keys(keys.await?))
+        chain_id: ChainId,
+        mut set: SegmentSet,
+        committed_id: Option<SegmentId>,
+    ) -> Self {
+        (set.segments).retain(|segment| !set.corrupt_keys.contains_key(&segment.id));
+        set.sort_by_id();
+        let root_ids = set.segments.iter().map(|segment| segment.previous_id);
+        let mut root_ids = Vec::from_iter(root_ids.filter(|&id| set.find_index(id).is_none()));
+        root_ids.sort_unstable();
+        root_ids.dedup();
+        set.segments.extend(root_ids.iter().map(|&id| Segment {
+            id,
+            previous_id: id,
+            end_micros: 0,
+            kind_index: None,
+        }));
+        set.sort_by_id();
+        let mut chain = Self {
+            archive_id,
+            chain_id,
+            positions: vec![None; set.segments.len()],
+            set,
+            branches: Vec::new(),
+        };
+        chain.create_branches(root_ids, committed_id);
+        chain
     }
 
-    fn from_keys(keys: Vec<(SegmentKey, u64)>) -> Self {
-        Self {
-            max_segment_bytes: keys
-                .iter()
-                .map(|&(_, size_bytes)| size_bytes)
-                .max()
-                .unwrap_or(0),
-            segments: keys.into_iter().map(|(key, _)| (key.id, key)).collect(),
+    fn create_branches(&mut self, root_ids: Vec<SegmentId>, committed_id: Option<SegmentId>) {
+        let (set, segments) = (&self.set, &self.set.segments);
+        let indexes = 0..segments.len() as u32;
+        let mut indexes =
+            Vec::from_iter(indexes.filter(|&index| segments[index as usize].kind_index.is_some()));
+        indexes.sort_unstable_by_key(|&index| {
+            let segment = segments[index as usize];
+            (segment.previous_id, segment.end_micros, segment.id)
+        });
+        let list_successors = |index: u32| {
+            let id = segments[index as usize].id;
+            let get_previous_id = |&index: &u32| segments[index as usize].previous_id;
+            let tail = &indexes[indexes.partition_point(|index| get_previous_id(index) < id)..];
+            &tail[..(tail.iter().take_while(|index| get_previous_id(index) == id)).count()]
+        };
+        let is_committed = |index: u32| {
+            Some(segments[index as usize].id) == committed_id || !list_successors(index).is_empty()
+        };
+        let find_root = |id| set.find_index(id).expect("the root was added") as u32;
+        let roots = root_ids.into_iter().map(find_root);
+        let mut pending = Vec::from_iter(roots.map(|index| (index, None, Duration::ZERO)));
+        while let Some((first_index, parent, start_time)) = pending.pop() {
+            let branch_index = self.branches.len() as u32;
+            let (mut segment_indexes, mut next_index) = (Vec::new(), Some(first_index));
+            while let Some(index) = next_index {
+                let position = Some((branch_index, segment_indexes.len() as u32));
+                let (leaves, histories) = set.find_histories(list_successors(index), is_committed);
+                segment_indexes.push(index);
+                segment_indexes.extend(leaves);
+                next_index = histories.first().map(|&(index, _)| index);
+                let forks = histories.into_iter().skip(1);
+                pending.extend(forks.map(|(index, time)| (index, position, start_time.max(time))));
+            }
+            let (mut end_micros, mut split_offset) = (0, None);
+            for (&index, offset) in segment_indexes.iter().zip(0..) {
+                let segment = segments[index as usize];
+                self.positions[index as usize] = Some((branch_index, offset));
+                end_micros = end_micros.max(segment.end_micros);
+                if let Some(SegmentKind::Split(_)) = set.get_kind(segment) {
+                    split_offset = Some(offset);
+                }
+            }
+            self.branches.push(Branch {
+                parent,
+                start_time,
+                segment_indexes,
+                end_micros,
+                split_offset,
+            });
         }
+    }
+
+    pub fn get_max_segment_bytes(&self) -> u64 {
+        self.set.max_segment_bytes
+    }
+
+    /// Names the first segment after the backup of `link` that is marked as corrupt.
+    pub fn describe_corruption(&self, link: ChainLink) -> Option<String> {
+        let keys = (self.set.corrupt_keys.values()).filter(|key| key.end_time >= link.start_time);
+        let path = keys.min_by_key(|key| key.end_time)?.to_path();
+        Some(format!("Object {path} of the log archive is corrupt"))
+    }
+
+    fn find_key(&self, id: SegmentId) -> Option<SegmentKey> {
+        let segment = self.set.segments[self.set.find_index(id)?];
+        Some(SegmentKey {
+            archive_id: self.archive_id,
+            chain_id: self.chain_id,
+            end_time: segment.get_end_time(),
+            id,
+            previous_id: segment.previous_id,
+            kind: self.set.get_kind(segment)?,
+        })
+    }
+
+    fn find_position(&self, id: SegmentId) -> Option<Position> {
+        self.positions[self.set.find_index(id)?]
+    }
+
+    fn get_segment(&self, (branch_index, offset): Position) -> Segment {
+        let index = self.branches[branch_index as usize].segment_indexes[offset as usize];
+        self.set.segments[index as usize]
+    }
+
+    /// Returns the segment at `position`, and then its descendants within its branch.
+    fn iterate_branch(&self, position: Position) -> impl Iterator<Item = Segment> {
+        let indexes = &self.branches[position.0 as usize].segment_indexes[position.1 as usize..];
+        let count = match self.has_successor(position) {
+            true => indexes.len(),
+            false => 1,
+        };
+        (indexes[..count].iter()).map(|&index| self.set.segments[index as usize])
+    }
+
+    fn has_successor(&self, (branch_index, offset): Position) -> bool {
+        offset as usize + 1 < self.branches[branch_index as usize].segment_indexes.len()
+            && self.get_segment((branch_index, offset + 1)).previous_id
+                == self.get_segment((branch_index, offset)).id
     }
 
     /// Returns the segments after the backup of `link` through `last_id`, oldest first, or `None`
@@ -41,8 +275,8 @@ impl Chain {
         let (mut path, mut id, mut has_anchor) = (Vec::new(), last_id, last_id == link.anchor_id);
         while id != link.start_id {
             // The length ends a cycle of forged names.
-            let key = (self.segments.get(&id)).filter(|_| path.len() < self.segments.len())?;
-            path.push(*key);
+            let key = (self.find_key(id)).filter(|_| path.len() < self.set.segments.len())?;
+            path.push(key);
             id = key.previous_id;
             has_anchor |= id == link.anchor_id;
         }
@@ -50,135 +284,197 @@ impl Chain {
         has_anchor.then_some(path)
     }
 
-    /// Returns the segments with commands that a replay from `link` to `time` needs.
-    ///
-    /// Of several forks it takes the one that covered `time` first, because a later one has lost writes.
-    pub(super) fn select_path(&self, link: ChainLink, time: Duration) -> Option<Vec<SegmentKey>> {
-        let mut successor_ids = BTreeMap::<_, Vec<_>>::new();
-        for key in self.segments.values() {
-            (successor_ids.entry(key.previous_id).or_default()).push(key.id);
-        }
-        let (mut pending_ids, mut last_key) = (vec![link.anchor_id], None::<&SegmentKey>);
-        while let Some(id) = pending_ids.pop() {
-            match self.segments.get(&id).filter(|key| key.end_time >= time) {
-                Some(key) if last_key.is_some_and(|last| last.end_time <= key.end_time) => {}
-                Some(key) => last_key = Some(key),
-                None => pending_ids.extend(successor_ids.remove(&id).unwrap_or_default()),
-            }
-        }
-        let mut path = self.trace_path(link, last_key?.id)?;
-        path.retain(|key| key.kind != SegmentKind::Idle);
-        Some(path)
+    /// Returns a time at which the segment `id` had been read from its log.
+    pub fn find_later_time(&self, id: SegmentId) -> Option<Duration> {
+        let mut times = (self.iterate_branch(self.find_position(id)?)).map(Segment::get_end_time);
+        let end_time = times.next()?;
+        times.find(|&time| time > end_time)
     }
 
-    /// Returns the segments after the backup of `link` through the cutover of a split, if there is one.
-    pub(super) fn find_split(&self, link: ChainLink) -> Option<(Vec<SegmentKey>, ChildChains)> {
-        let splits = self.segments.values().filter_map(|key| match key.kind {
-            SegmentKind::Split(children) => Some((self.trace_path(link, key.id)?, children, key)),
-            _ => None,
-        });
-        let (path, children, _) = splits.max_by_key(|(_, _, key)| key.end_time)?;
-        Some((path, children))
+    fn find_anchor(&self, link: ChainLink) -> Option<Position> {
+        self.trace_path(link, link.anchor_id)?;
+        self.find_position(link.anchor_id)
     }
 
-    /// Returns, for each of `links`, the latest time that a replay can reach within this chain.
-    pub(super) fn find_end_times(&self, links: &[ChainLink]) -> Vec<Option<Duration>> {
-        let mut keys = Vec::from_iter(self.segments.values());
-        keys.sort_by_key(|key| std::cmp::Reverse(key.end_time));
-        let mut end_times = BTreeMap::new();
-        for key in keys {
-            let ids = successors(Some(key.id), |id| Some(self.segments.get(id)?.previous_id));
-            for id in ids {
-                if end_times.contains_key(&id) {
-                    break;
-                }
-                end_times.insert(id, key.end_time);
-            }
-        }
-        let find_end_time = |&link: &ChainLink| {
-            self.trace_path(link, link.anchor_id)?;
-            end_times.get(&link.anchor_id).copied()
+    /// Returns one span for each history that continues the backup of `link`. The first has the anchor.
+    pub fn list_spans(&self, link: ChainLink, time: Option<Duration>) -> Vec<Span> {
+        let Some(anchor) = self.find_anchor(link) else {
+            return Vec::new();
         };
-        links.iter().map(find_end_time).collect()
+        let mut first_offsets = BTreeMap::from([anchor]);
+        for (branch, index) in self.branches.iter().zip(0..) {
+            if let Some((parent_index, fork_offset)) = branch.parent
+                && (first_offsets.get(&parent_index)).is_some_and(|&offset| offset <= fork_offset)
+                && self.has_successor(anchor)
+            {
+                first_offsets.insert(index, 0);
+            }
+        }
+        let create_span = |position: Position| {
+            let branch = &self.branches[position.0 as usize];
+            let (end_micros, split_offset) = match self.has_successor(position) {
+                true => (branch.end_micros, branch.split_offset),
+                false => (self.get_segment(position).end_micros, Some(position.1)),
+            };
+            let split_offset = split_offset.filter(|&offset| offset >= position.1);
+            let mut span = self.create_span(position.0, Duration::from_micros(end_micros));
+            span.split = split_offset.and_then(|offset| self.find_split((position.0, offset)));
+            span.last_id = (time.filter(|&time| span.window.contains_time(time)))
+                .and_then(|time| self.select_in_branch(position, time));
+            span
+        };
+        first_offsets.into_iter().map(create_span).collect()
+    }
+
+    /// Returns the spans of the history that has committed `last_id`, and has no later write until
+    /// `end_time`. It is empty unless that history continues the backup of `link`.
+    pub fn list_spans_through(
+        &self,
+        link: ChainLink,
+        (last_id, end_time): (SegmentId, Duration),
+        time: Option<Duration>,
+    ) -> Vec<Span> {
+        if last_id == link.anchor_id && last_id == link.start_id {
+            // The chain of a child that has no commands yet needs no listed segment.
+            let window = RestoreWindow {
+                start_time: Duration::ZERO,
+                end_time,
+            };
+            return vec![Span {
+                window,
+                branch_id: self.chain_id.0,
+                fork_time: None,
+                last_id: (time.filter(|&time| window.contains_time(time))).map(|_| last_id),
+                split: None,
+            }];
+        }
+        let Some((anchor, mut last)) = self.find_anchor(link).zip(self.find_position(last_id))
+        else {
+            return Vec::new();
+        };
+        let (mut spans, mut end_time) = (Vec::new(), end_time);
+        loop {
+            let first = if last.0 == anchor.0 {
+                anchor
+            } else {
+                (last.0, 0)
+            };
+            if first != last && (first.1 > last.1 || !self.has_successor(first)) {
+                return Vec::new();
+            }
+            let mut span = self.create_span(last.0, end_time);
+            span.split = self.find_split(last);
+            span.last_id = (time.filter(|&time| span.window.contains_time(time)))
+                .map(|time| self.select_ancestor(first, last, time));
+            spans.insert(0, span);
+            if first == anchor {
+                return spans;
+            }
+            let Some(fork) = self.branches[last.0 as usize].parent else {
+                return Vec::new();
+            };
+            (last, end_time) = (fork, self.get_segment(fork).get_end_time());
+        }
+    }
+
+    fn create_span(&self, branch_index: u32, end_time: Duration) -> Span {
+        let branch = &self.branches[branch_index as usize];
+        Span {
+            window: RestoreWindow {
+                start_time: branch.start_time,
+                end_time,
+            },
+            branch_id: self.chain_id.0 ^ self.get_segment((branch_index, 0)).id.0,
+            fork_time: (branch.parent).map(|fork| self.get_segment(fork).get_end_time()),
+            last_id: None,
+            split: None,
+        }
+    }
+
+    fn find_split(&self, position: Position) -> Option<(SegmentId, ChildChains)> {
+        let segment = self.get_segment(position);
+        match self.set.get_kind(segment)? {
+            SegmentKind::Split(children) => Some((segment.id, children)),
+            _ => None,
+        }
+    }
+
+    fn select_in_branch(&self, first: Position, time: Duration) -> Option<SegmentId> {
+        let segment =
+            (self.iterate_branch(first)).find(|segment| segment.get_end_time() >= time)?;
+        // An idle segment is deleted within seconds.
+        Some(match self.set.get_kind(segment) {
+            Some(SegmentKind::Idle) => segment.previous_id,
+            _ => segment.id,
+        })
+    }
+
+    /// Returns `last` or its first ancestor from `first` on that reaches `time`. While this history was
+    /// not running, it prefers the last segment of the one that was.
+    fn select_ancestor(&self, first: Position, last: Position, time: Duration) -> SegmentId {
+        let mut is_running = true;
+        for position in (first.1..last.1).map(|offset| (first.0, offset)) {
+            let segment = self.get_segment(position);
+            if !self.has_successor(position) {
+                continue;
+            }
+            if segment.get_end_time() >= time {
+                return segment.id;
+            }
+            if let Some(SegmentKind::Resume { start_time, .. }) = self.set.get_kind(segment) {
+                is_running = start_time <= time;
+            }
+            if !is_running {
+                break;
+            }
+        }
+        let last = self.get_segment(last);
+        if let Some(SegmentKind::Resume { start_time, .. }) = self.set.get_kind(last) {
+            is_running &= start_time <= time;
+        }
+        ((!is_running)
+            .then(|| self.select_in_branch(first, time))
+            .flatten())
+        .unwrap_or(last.id)
+    }
+}
+
+impl SegmentSet {
+    /// Divides `siblings`, which are sorted by their end times, into leaves and the first segments of
+    /// histories. Each of those has the time from which its history was running, earliest first.
+    fn find_histories(
+        &self,
+        siblings: &[u32],
+        is_committed: impl Fn(u32) -> bool,
+    ) -> (Vec<u32>, Vec<(u32, Duration)>) {
+        let get_segment = |index: u32| self.segments[index as usize];
+        let find_resume_times = |index| match self.get_kind(get_segment(index))? {
+            SegmentKind::Resume {
+                start_time,
+                upload_time,
+            } => Some((start_time, upload_time)),
+            _ => None,
+        };
+        let (mut indexes, mut leaves): (Vec<_>, Vec<_>) =
+            siblings.iter().partition(|&&index| is_committed(index));
+        let upload_time = (indexes.iter()).filter_map(|&index| Some(find_resume_times(index)?.1));
+        if let Some(upload_time) = upload_time.min() {
+            // An idle history has only one leaf, and a parent after its cutover resumes no chain.
+            indexes.extend(leaves.pop_if(|&mut index| {
+                let segment = get_segment(index);
+                segment.get_end_time() > upload_time + MAX_COMMIT_DELAY
+                    || matches!(self.get_kind(segment), Some(SegmentKind::Split(_)))
+            }));
+        }
+        let get_start = |index| match find_resume_times(index) {
+            Some((start_time, _)) => (true, start_time),
+            None => (false, get_segment(index).get_end_time()),
+        };
+        indexes.sort_by_key(|&index| get_start(index));
+        let histories = (indexes.into_iter()).map(|index| (index, get_start(index).1));
+        (leaves, histories.collect())
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use liveshard_model::ChainId;
-
-    use super::*;
-
-    /// The backup follows segment 1, and segment 2 has its hash.
-    const LINK: ChainLink = ChainLink {
-        chain_id: ChainId(1),
-        start_id: SegmentId(1),
-        start_time: Duration::ZERO,
-        anchor_id: SegmentId(2),
-    };
-
-    /// Each segment is its id, that of its predecessor, and its end time. Ids from 100 on are idle.
-    fn create_chain(segments: &[(u64, u64, u64)]) -> Chain {
-        let keys = segments.iter().map(|&(id, previous_id, time)| SegmentKey {
-            archive_id: ArchiveId(1),
-            chain_id: LINK.chain_id,
-            end_time: Duration::from_secs(time),
-            id: SegmentId(id),
-            previous_id: SegmentId(previous_id),
-            kind: match id {
-                100.. => SegmentKind::Idle,
-                _ => SegmentKind::Commands,
-            },
-        });
-        Chain::from_keys(keys.map(|key| (key, 0)).collect())
-    }
-
-    fn select_ids(chain: &Chain, time: u64) -> Option<Vec<u64>> {
-        let path = chain.select_path(LINK, Duration::from_secs(time))?;
-        Some(path.iter().map(|key| key.id.0).collect())
-    }
-
-    fn find_end_time(chain: &Chain) -> Option<u64> {
-        chain.find_end_times(&[LINK])[0].map(|time| time.as_secs())
-    }
-
-    #[test]
-    fn idle_segment_extends_a_chain() {
-        let chain = create_chain(&[(2, 1, 10), (3, 2, 20), (100, 3, 90)]);
-        assert_eq!(select_ids(&chain, 10), Some(vec![2]));
-        assert_eq!(select_ids(&chain, 90), Some(vec![2, 3]));
-        assert_eq!(select_ids(&chain, 91), None);
-        assert_eq!(find_end_time(&chain), Some(90));
-    }
-
-    #[test]
-    fn missing_segment_ends_a_chain() {
-        let chain = create_chain(&[(2, 1, 10), (4, 3, 30), (100, 4, 90)]);
-        assert_eq!(select_ids(&chain, 11), None);
-        assert_eq!(find_end_time(&chain), Some(10));
-        let chain = create_chain(&[(2, 7, 10), (3, 2, 20)]);
-        assert_eq!(
-            (select_ids(&chain, 10), find_end_time(&chain)),
-            (None, None)
-        );
-    }
-
-    #[test]
-    fn replay_takes_the_first_fork_that_covers_its_time_and_has_its_backup() {
-        let chain = create_chain(&[(2, 1, 10), (3, 2, 20), (4, 2, 40), (5, 1, 15), (6, 5, 50)]);
-        assert_eq!(select_ids(&chain, 12), Some(vec![2, 3]));
-        assert_eq!(select_ids(&chain, 21), Some(vec![2, 4]));
-        assert_eq!(select_ids(&chain, 41), None);
-        assert_eq!(find_end_time(&chain), Some(40));
-    }
-
-    #[test]
-    fn cycle_of_names_is_a_gap() {
-        let chain = create_chain(&[(2, 3, 10), (3, 2, 20)]);
-        assert_eq!(
-            (select_ids(&chain, 30), find_end_time(&chain)),
-            (None, None)
-        );
-        assert_eq!(select_ids(&chain, 20), None);
-    }
-}
+mod tests;

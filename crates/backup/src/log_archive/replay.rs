@@ -7,13 +7,13 @@ use liveshard_model::{
     ArchiveId, ConfigRecord, Error, Result, SegmentId, ShardId, ShardSchema, format_unix_time,
 };
 use liveshard_replica::CommandKind;
-use liveshard_runtime::{Backoff, Executor, Runtime};
+use liveshard_runtime::{Backoff, Executor};
 use liveshard_shard_map::{MAX_SHARD_COUNT, Shard};
 use liveshard_transfer::{ArchivedLog, ShardLog};
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, ChainLink, PARALLEL_CHAIN_COUNT, SegmentKey, SegmentKind};
-use crate::{BackupPlan, BackupStore, SnapshotIndex};
+use super::{ChainLink, PARALLEL_CHAIN_COUNT, SegmentKey, SegmentKind, ShardPath};
+use crate::{BackupPlan, Repository, SnapshotIndex};
 
 const MAX_PARALLEL_SEGMENT_COUNT: u64 = 16;
 /// Bounds the segments that one replay reads at once, unless a single one is larger.
@@ -58,12 +58,13 @@ fn get_shard_count(path: &[ChainRange]) -> u32 {
     path.last().expect("a path has a range").shard_count
 }
 
-impl BackupStore {
-    /// Returns the index of the scheduled backup `plan` as of `time`, or `None` if a shard's chain
-    /// does not reach that time.
+impl Repository {
+    /// Returns the index of the scheduled backup `plan` as of `time`, or `None` if a segment of
+    /// `shard_paths` is missing.
     pub async fn plan_replay(
         &self,
         plan: BackupPlan,
+        shard_paths: Vec<ShardPath>,
         time: Duration,
     ) -> Result<Option<SnapshotIndex>> {
         let (base, base_record) = plan
@@ -71,7 +72,7 @@ impl BackupStore {
             .zip(plan.config_record)
             .ok_or_else(|| Error::Internal(format!("Backup `{}` has no log archive", plan.name)))?;
         let base_shard_count = base.links.len() as u32;
-        let shards = self.plan_shards(base.archive_id, base.links, base_shard_count, time);
+        let shards = self.plan_shards(base.archive_id, shard_paths, base_shard_count, time);
         let Some(ShardPlan { paths, record }) = shards.await? else {
             return Ok(None);
         };
@@ -110,17 +111,17 @@ impl BackupStore {
         Ok(Some(index))
     }
 
-    /// Concatenates the plans of `links`, which are shards of a collection with `shard_count` shards.
+    /// Concatenates the plans of `shard_paths`, which are shards of a collection with `shard_count` shards.
     fn plan_shards(
         &self,
         archive_id: ArchiveId,
-        links: Vec<ChainLink>,
+        shard_paths: Vec<ShardPath>,
         shard_count: u32,
         time: Duration,
     ) -> BoxFuture<'_, Result<Option<ShardPlan>>> {
         Box::pin(async move {
-            let plans = stream::iter(links)
-                .map(|link| self.plan_shard(archive_id, link, shard_count, time));
+            let plans = stream::iter(shard_paths)
+                .map(|path| self.plan_shard(archive_id, path, shard_count, time));
             let mut plans = plans.buffered(PARALLEL_CHAIN_COUNT);
             let (mut paths, mut record) = (Vec::new(), None);
             while let Some(plan) = plans.try_next().await? {
@@ -137,31 +138,33 @@ impl BackupStore {
     async fn plan_shard(
         &self,
         archive_id: ArchiveId,
-        link: ChainLink,
+        ShardPath {
+            link,
+            last_id,
+            children,
+        }: ShardPath,
         shard_count: u32,
         time: Duration,
     ) -> Result<Option<ShardPlan>> {
-        let chain = Chain::from_store(self, archive_id, link).await?;
-        let (keys, children) = match (chain.select_path(link, time), chain.find_split(link)) {
-            (Some(keys), _) => (keys, None),
-            (None, Some((keys, children))) if shard_count * children.count <= MAX_SHARD_COUNT => {
-                (keys, Some(children))
-            }
-            (None, _) => return Ok(None),
+        let chain = self.list_chain(archive_id, link, None).await?;
+        let child_count = shard_count * children.len() as u32;
+        let Some(keys) =
+            (chain.trace_path(link, last_id)).filter(|_| child_count <= MAX_SHARD_COUNT)
+        else {
+            return Ok(None);
         };
         drop(chain);
         let range = ChainRange {
             link,
-            last_id: keys.last().map_or(link.start_id, |key| key.id),
+            last_id,
             shard_count,
         };
         let record = self.find_config_record(keys, time).await?;
-        let Some(children) = children else {
+        if children.is_empty() {
             let paths = vec![vec![range]];
             return Ok(Some(ShardPlan { paths, record }));
-        };
-        let links = ChainLink::list_child_links(children);
-        let plan = self.plan_shards(archive_id, links, shard_count * children.count, time);
+        }
+        let plan = self.plan_shards(archive_id, children, child_count, time);
         Ok(plan.await?.map(|mut plan| {
             plan.paths.iter_mut().for_each(|path| path.insert(0, range));
             plan.record = select_later_record([record, plan.record]);
@@ -180,7 +183,7 @@ impl BackupStore {
             if !matches!(key.kind, SegmentKind::Config | SegmentKind::Split(_)) {
                 continue;
             }
-            for logged in self.read_segment(key).await? {
+            for logged in self.require_store()?.read_segment(key).await? {
                 if let CommandKind::ConfigChange(record) =
                     CommandKind::from_command(&logged.command)
                     && record.time <= time
@@ -192,9 +195,8 @@ impl BackupStore {
         Ok(latest)
     }
 
-    pub(crate) async fn open_log(
+    pub(crate) async fn open_replay(
         &self,
-        runtime: &Runtime,
         replay: LogReplay,
         shard_id: ShardId,
     ) -> Result<ArchivedLog> {
@@ -207,15 +209,18 @@ impl BackupStore {
         let ranges = (replay.ranges.get(shard_id.0 as usize)).ok_or_else(create_error)?;
         let target_count = replay.ranges.len() as u32;
         let (mut logs, mut memory_bytes) = (Vec::new(), 0);
+        let now = self.cluster.get_clock().read_time().await?.unix_time;
         for range in ranges {
-            let chain = Chain::from_store(self, replay.archive_id, range.link).await?;
-            let keys = (chain.trace_path(range.link, range.last_id)).ok_or_else(create_error)?;
-            let segment_bytes = chain.max_segment_bytes.max(1);
+            let chain = self.list_chain(replay.archive_id, range.link, None).await?;
+            let keys = (chain.trace_path(range.link, range.last_id)).ok_or_else(|| {
+                (chain.describe_corruption(range.link)).map_or_else(create_error, Error::Internal)
+            })?;
+            let segment_bytes = chain.get_max_segment_bytes().max(1);
             let segment_count =
                 (READ_AHEAD_BYTES / segment_bytes).clamp(1, MAX_PARALLEL_SEGMENT_COUNT);
             // The segment that is being applied is held both encoded and decoded.
             memory_bytes = memory_bytes.max((segment_count + 2) * segment_bytes);
-            let (store, runtime) = (self.clone(), runtime.clone());
+            let (store, runtime) = (self.require_store()?.clone(), self.runtime.clone());
             // Tasks keep reading while the caller applies a segment.
             let reads = stream::iter(keys).map(move |key| {
                 let store = store.clone();
@@ -227,6 +232,7 @@ impl BackupStore {
             let ancestor_id = ShardId(shard_id.0 * range.shard_count / target_count);
             logs.push(ShardLog {
                 hashes: Shard::compute_hash_range(ancestor_id, range.shard_count),
+                archived_time: chain.find_later_time(range.last_id).unwrap_or(now),
                 segments: reads.buffered(segment_count as usize).boxed(),
             });
         }

@@ -3,7 +3,7 @@
 use std::{future::ready, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream::BoxStream};
 use liveshard_model::{ArchiveId, ChainId, ChildChains, Error, Result, SegmentId};
 use liveshard_replication::LoggedCommand;
 use liveshard_runtime::FileFormat;
@@ -13,6 +13,8 @@ use object_store::{ObjectStoreExt, path::Path};
 use crate::{BackupStore, store::convert_error};
 
 const LOGS_PREFIX: &str = "logs";
+const MARKER_SUFFIX: &str = ".corrupt";
+const DELETION_BATCH_SIZE: usize = 1000;
 /// The content is the segment's path, so that a misplaced object is detected, and its commands.
 const SEGMENT_FORMAT: FileFormat = FileFormat {
     magic: *b"LSLOGSEG",
@@ -28,6 +30,13 @@ pub enum SegmentKind {
     Config,
     /// It ends with the cutover of a split, has no successor, and may have a `ConfigRecord`.
     Split(ChildChains),
+    /// Since cluster version 5. It has no command, and precedes the segments of a leader that has started
+    /// after its predecessor's end time, possibly on an old or copied disk.
+    Resume {
+        /// The start of the leader's process.
+        start_time: Duration,
+        upload_time: Duration,
+    },
 }
 
 impl SegmentKind {
@@ -37,6 +46,14 @@ impl SegmentKind {
             Self::Commands => "commands".into(),
             Self::Config => "config".into(),
             Self::Split(ChildChains { seed, count }) => format!("split_{count}_{seed:016x}"),
+            Self::Resume {
+                start_time,
+                upload_time,
+            } => format!(
+                "resume_{}_{}",
+                start_time.as_micros(),
+                upload_time.as_micros()
+            ),
         }
     }
 
@@ -50,6 +67,10 @@ impl SegmentKind {
                 count: (count.parse().ok())
                     .filter(|count| (2..=MAX_SHARD_COUNT).contains(count))?,
             }),
+            ["resume", start_micros, upload_micros] => Self::Resume {
+                start_time: Duration::from_micros(start_micros.parse().ok()?),
+                upload_time: Duration::from_micros(upload_micros.parse().ok()?),
+            },
             _ => return None,
         })
     }
@@ -66,6 +87,13 @@ pub struct SegmentKey {
     pub kind: SegmentKind,
 }
 
+/// A listed segment, or its marker.
+pub(super) struct SegmentObject {
+    pub key: SegmentKey,
+    pub size_bytes: u64,
+    pub is_marker: bool,
+}
+
 fn get_archive_path(archive_id: ArchiveId) -> Path {
     Path::from_iter([LOGS_PREFIX.to_owned(), format!("{:016x}", archive_id.0)])
 }
@@ -79,7 +107,7 @@ fn format_time(time: Duration) -> String {
 }
 
 impl SegmentKey {
-    fn to_path(self) -> Path {
+    pub(super) fn to_path(self) -> Path {
         let extension = self.kind.to_extension();
         get_chain_path(self.archive_id, self.chain_id).join(format!(
             "{}-{:016x}-{:016x}.{extension}",
@@ -89,8 +117,12 @@ impl SegmentKey {
         ))
     }
 
-    fn from_path(path: &Path) -> Option<Self> {
-        let fields: Vec<_> = path.as_ref().split(['/', '-', '.']).collect();
+    fn to_marker_path(self) -> Path {
+        format!("{}{MARKER_SUFFIX}", self.to_path()).into()
+    }
+
+    fn from_path(path: &str) -> Option<Self> {
+        let fields: Vec<_> = path.split(['/', '-', '.']).collect();
         let [_, archive_id, chain_id, micros, id, previous_id, extension] = fields[..] else {
             return None;
         };
@@ -133,46 +165,81 @@ impl BackupStore {
         time: Duration,
     ) -> Result<()> {
         let objects = self.objects.list(Some(&get_archive_path(archive_id)));
-        let paths = parse_keys(objects)
-            .try_filter_map(|(key, _)| ready(Ok((key.end_time < time).then(|| key.to_path()))));
-        self.delete_objects(paths.try_collect().await?).await
+        let paths = parse_objects(objects).try_filter_map(|object| {
+            let path = match object.is_marker {
+                true => object.key.to_marker_path(),
+                false => object.key.to_path(),
+            };
+            ready(Ok((object.key.end_time < time).then_some(path)))
+        });
+        let mut batches = paths.try_chunks(DELETION_BATCH_SIZE);
+        while let Some(paths) = batches.try_next().await.map_err(|error| error.1)? {
+            self.delete_objects(paths.into_iter().collect()).await?;
+        }
+        Ok(())
     }
 
+    /// Marks a segment that two reads find corrupt, so that windows and restores treat it as missing.
     pub(super) async fn read_segment(&self, key: SegmentKey) -> Result<Vec<LoggedCommand>> {
-        let path = key.to_path();
-        let read = async { self.objects.get(&path).await?.bytes().await };
-        let content = read.await.map_err(convert_error)?;
-        let cause = match SEGMENT_FORMAT.decode_value::<(String, _)>(&content) {
-            Ok((stored_path, commands)) if stored_path == path.as_ref() => return Ok(commands),
-            Ok((stored_path, _)) => format!("it has the content of {stored_path:?}"),
-            Err(error) => error.to_string(),
+        if let Ok(commands) = self.decode_segment(key).await? {
+            return Ok(commands);
+        }
+        let cause = match self.decode_segment(key).await? {
+            Ok(commands) => return Ok(commands),
+            Err(cause) => cause,
         };
+        if let Err(error) = (self.objects.put(&key.to_marker_path(), Bytes::new().into())).await {
+            tracing::warn!(%error, "cannot mark a segment as corrupt");
+        }
         Err(Error::Internal(format!(
-            "Object {path} of the log archive is corrupt: {cause}"
+            "Object {} of the log archive is corrupt: {cause}",
+            key.to_path()
         )))
     }
 
-    /// Returns the segments whose `end_time` is `start_time` or later, each with its size in bytes.
-    pub(super) async fn list_segments(
+    /// The outer error is that of the store, and the inner one describes the corruption.
+    async fn decode_segment(&self, key: SegmentKey) -> Result<Result<Vec<LoggedCommand>, String>> {
+        let path = key.to_path();
+        let read = async { self.objects.get(&path).await?.bytes().await };
+        let content = read.await.map_err(convert_error)?;
+        Ok(match SEGMENT_FORMAT.decode_value::<(String, _)>(&content) {
+            Ok((stored_path, commands)) if stored_path == path.as_ref() => Ok(commands),
+            Ok((stored_path, _)) => Err(format!("it has the content of {stored_path:?}")),
+            Err(error) => Err(error.to_string()),
+        })
+    }
+
+    pub(super) async fn delete_corruption_marker(&self, key: SegmentKey) -> Result<()> {
+        self.delete_objects([key.to_marker_path()].into()).await
+    }
+
+    /// Returns the objects whose `end_time` is `start_time` or later, in any order.
+    pub(super) fn stream_segments(
         &self,
         archive_id: ArchiveId,
         chain_id: ChainId,
         start_time: Duration,
-    ) -> Result<Vec<(SegmentKey, u64)>> {
+    ) -> BoxStream<'static, Result<SegmentObject>> {
         let prefix = get_chain_path(archive_id, chain_id);
         let offset = prefix.clone().join(format_time(start_time));
-        let objects = self.objects.list_with_offset(Some(&prefix), &offset);
-        parse_keys(objects).try_collect().await
+        parse_objects(self.objects.list_with_offset(Some(&prefix), &offset)).boxed()
     }
 }
 
-fn parse_keys(
+fn parse_objects(
     objects: impl Stream<Item = object_store::Result<object_store::ObjectMeta>> + Send,
-) -> impl Stream<Item = Result<(SegmentKey, u64)>> + Send {
-    objects.filter_map(|object| {
-        let key =
-            object.map(|object| Some((SegmentKey::from_path(&object.location)?, object.size)));
-        ready(key.map_err(convert_error).transpose())
+) -> impl Stream<Item = Result<SegmentObject>> + Send {
+    let parse_object = |object: object_store::ObjectMeta| {
+        let path = object.location.as_ref();
+        let marked_path = path.strip_suffix(MARKER_SUFFIX);
+        Some(SegmentObject {
+            key: SegmentKey::from_path(marked_path.unwrap_or(path))?,
+            size_bytes: object.size,
+            is_marker: marked_path.is_some(),
+        })
+    };
+    objects.filter_map(move |object| {
+        ready(object.map(parse_object).map_err(convert_error).transpose())
     })
 }
 
@@ -193,13 +260,19 @@ mod tests {
         let path = "logs/000000000000000a/000000000000000b/\
                     00000000000001000002-000000000000000c-0000000000000000.config";
         assert_eq!(key.to_path().as_ref(), path);
-        assert_eq!(SegmentKey::from_path(&path.into()), Some(key));
+        assert_eq!(SegmentKey::from_path(path), Some(key));
         let kind = SegmentKind::Split(ChildChains { seed: 1, count: 2 });
         assert_eq!(kind.to_extension(), "split_2_0000000000000001");
         assert_eq!(
             SegmentKind::from_extension(&kind.to_extension()),
             Some(kind)
         );
+        let kind = SegmentKind::Resume {
+            start_time: Duration::from_micros(1),
+            upload_time: Duration::from_micros(2),
+        };
+        assert_eq!(kind.to_extension(), "resume_1_2");
+        assert_eq!(SegmentKind::from_extension("resume_1_2"), Some(kind));
         // The index, the request id with its four fields, and the command.
         let commands_bytes = [1, 7, 1, 2, 3, 4, 5, 2, 0xaa, 0xbb];
         let commands: Vec<LoggedCommand> = postcard::from_bytes(&commands_bytes).unwrap();

@@ -8,7 +8,7 @@ use std::{
 
 use liveshard_node::BackupStore;
 use object_store::{ObjectMeta, local::LocalFileSystem, path::Path};
-use walkdir::{DirEntry, WalkDir};
+use walkdir::WalkDir;
 
 /// A deletion frees space only after it has written a tombstone, for which this file keeps space.
 const RESERVE_FILE_NAME: &str = ".reserve";
@@ -30,38 +30,45 @@ impl Directory {
         })
     }
 
-    /// Sets `has_progress` for each entry. `LocalFileSystem::list` omits an entry after any error of
-    /// `stat`, so a deletion would remove the files of a backup whose plan was omitted.
+    /// Passes each object after `offset` to `send_object`, until that fails. Sets `has_progress` for each
+    /// entry. `LocalFileSystem::list` omits an entry after any error of `stat`, so a deletion would remove
+    /// the files of a backup whose plan was omitted.
     pub fn list_objects(
         &self,
-        prefix: &Path,
+        (prefix, offset): (&Path, &Path),
         has_progress: &AtomicBool,
-    ) -> anyhow::Result<Vec<ObjectMeta>> {
-        let mut objects = Vec::new();
+        mut send_object: impl FnMut(ObjectMeta) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         // The deletion of a backup must also find its interrupted uploads.
         let includes_uploads = prefix.prefix_matches(&BackupStore::FILES_PREFIX.into());
         for entry in WalkDir::new(self.root.join(prefix.as_ref())).follow_links(true) {
             has_progress.store(true, Relaxed);
-            let read_metadata = |entry: DirEntry| Ok((entry.metadata()?, entry.into_path()));
-            let (metadata, path) = match entry.and_then(read_metadata) {
+            let entry = match entry {
                 Err(error) if is_entry_absent(&error) => continue,
                 result => result?,
             };
-            let location = Path::parse(path.strip_prefix(&self.root)?.to_string_lossy())?;
+            let location = Path::parse(entry.path().strip_prefix(&self.root)?.to_string_lossy())?;
+            if location <= *offset {
+                continue;
+            }
+            let metadata = match entry.metadata() {
+                Err(error) if is_entry_absent(&error) => continue,
+                result => result?,
+            };
             // The temporary file of an upload has no valid location.
             if metadata.is_file()
                 && (includes_uploads || self.files.path_to_filesystem(&location).is_ok())
             {
-                objects.push(ObjectMeta {
+                send_object(ObjectMeta {
                     location,
                     last_modified: metadata.modified()?.into(),
                     size: metadata.len(),
                     e_tag: None,
                     version: None,
-                });
+                })?;
             }
         }
-        Ok(objects)
+        Ok(())
     }
 
     /// Also deletes the directories that become empty. `location` may be a temporary file, or missing.

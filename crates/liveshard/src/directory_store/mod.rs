@@ -18,7 +18,7 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{
-    StreamExt, TryFutureExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use liveshard_node::BackupStore;
@@ -40,6 +40,7 @@ use self::{
 /// After this time, a node starts without its store.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(3);
 const PARALLEL_DELETION_COUNT: usize = 10;
+const LISTING_BUFFER_SIZE: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub struct DirectoryStore {
@@ -106,21 +107,38 @@ impl fmt::Display for DirectoryStore {
 #[async_trait]
 impl ObjectStore for DirectoryStore {
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (store, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
+        self.list_with_offset(prefix, &Path::default())
+    }
+
+    /// Holds a bounded number of objects, in any order.
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (store, offset) = (self.clone(), offset.clone());
+        let prefix = prefix.cloned().unwrap_or_default();
         let listing = async move {
+            let (sender, receiver) = tokio::sync::mpsc::channel(LISTING_BUFFER_SIZE);
             let has_progress = Arc::new(AtomicBool::new(false));
             let flag = has_progress.clone();
-            let mut task =
-                spawn_blocking(move || store.open_blocking()?.list_objects(&prefix, &flag));
-            loop {
-                match timeout(READ_TIMEOUT, &mut task).await {
-                    Ok(objects) => return Ok(stream::iter(objects?.map_err(create_error)?).map(Ok)),
-                    Err(_) if has_progress.swap(false, Relaxed) => {}
-                    Err(error) => return Err(create_error(error)),
+            let task = spawn_blocking(move || {
+                let send_object = |object| Ok(sender.blocking_send(object)?);
+                (store.open_blocking()?).list_objects((&prefix, &offset), &flag, send_object)
+            });
+            stream::try_unfold((receiver, task, has_progress), |mut state| async {
+                let (receiver, task, has_progress) = &mut state;
+                loop {
+                    match timeout(READ_TIMEOUT, receiver.recv()).await {
+                        Ok(Some(object)) => return Ok(Some((object, state))),
+                        Ok(None) => return task.await?.map(|()| None).map_err(create_error),
+                        Err(_) if has_progress.swap(false, Relaxed) => {}
+                        Err(error) => return Err(create_error(error)),
+                    }
                 }
-            }
+            })
         };
-        listing.try_flatten_stream().boxed()
+        listing.flatten_stream().boxed()
     }
 
     async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {

@@ -63,3 +63,21 @@ async fn plan_reserves_the_space_for_a_tombstone() {
         .release_reserve()
         .unwrap();
 }
+
+#[tokio::test]
+async fn listing_reads_a_bounded_number_of_entries_ahead() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("logs");
+    fs::create_dir(&directory).unwrap();
+    for index in 0..3 * LISTING_BUFFER_SIZE {
+        fs::write(directory.join(format!("{index:05}")), "").unwrap();
+    }
+    let store = DirectoryStore::open_directory(root.path()).unwrap();
+    let listing = store.list_with_offset(Some(&"logs".into()), &"logs/00009".into());
+    assert_eq!(listing.count().await, 3 * LISTING_BUFFER_SIZE - 10);
+
+    let mut listing = store.list(Some(&"logs".into()));
+    listing.next().await.unwrap().unwrap();
+    fs::remove_dir_all(directory).unwrap();
+    assert!(listing.count().await <= LISTING_BUFFER_SIZE + 1);
+}

@@ -67,6 +67,10 @@ pub(super) async fn restore_backup(session: &Session, arguments: RestoreArgument
         source_options.source_cluster_id.is_none(),
         "--source-cluster-id requires --to-time"
     );
+    ensure!(
+        source_options.source_backup.is_none(),
+        "--source-backup requires --to-time"
+    );
     let Session { client, output } = session;
     if options.dry_run {
         return preview_restore(session, &backup, &collection, replication_factor).await;

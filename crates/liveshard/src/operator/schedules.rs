@@ -32,6 +32,9 @@ pub struct SourceOptions {
     /// The cluster that archived the collection [default: this one, or else the only one]
     #[arg(long, value_name = "ID")]
     pub source_cluster_id: Option<u64>,
+    /// Use only this scheduled backup and its log, if a copy of the cluster has written the archive too
+    #[arg(long, value_name = "NAME")]
+    pub source_backup: Option<String>,
 }
 
 impl SourceOptions {
@@ -44,6 +47,7 @@ impl SourceOptions {
     ) -> Result<RequestBuilder> {
         query_pairs
             .extend((self.source_cluster_id).map(|id| ("source_cluster_id", id.to_string())));
+        query_pairs.extend((self.source_backup.clone()).map(|name| ("source_backup", name)));
         let path_segments = ["collections", collection, "backups", resource];
         (session.client).build_request(method, &path_segments, &query_pairs)
     }

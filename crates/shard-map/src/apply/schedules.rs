@@ -30,6 +30,9 @@ pub struct ArchiveRecord {
     pub windows: Vec<RestoreWindow>,
     /// The last window grows while the XOR of the shards' chain ids has this value.
     pub chain_digest: Option<u64>,
+    /// Since cluster version 5. See `ScheduleOverview::fork_time`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fork_time: Option<Duration>,
 }
 
 /// It is stored by name.

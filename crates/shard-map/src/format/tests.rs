@@ -133,6 +133,7 @@ fn schedule_commands_and_their_result_have_their_golden_bytes() {
             end_time: second_time,
         }],
         chain_digest: Some(3),
+        fork_time: None,
     });
     let commands = [
         ScheduleCommand::Set { archive_id, policy },

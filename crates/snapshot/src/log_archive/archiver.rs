@@ -7,7 +7,8 @@ use std::{
 };
 
 use liveshard_model::{
-    ArchiveCursor, ContentHash, Error, GlobalShardId, NodeId, Result, Tagged, truncate_to_micros,
+    ArchiveCursor, ClusterVersion, ContentHash, Error, GlobalShardId, MAX_CLOCK_LEAD, NodeId,
+    Result, Tagged, truncate_to_micros,
 };
 use liveshard_replica::{ArchiveChange, ShardCommand, ShardReplica};
 use liveshard_replication::Group;
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::{
     has_schedule,
     permits::KeyedPermits,
-    uploader::{UploadOutcome, UploadSegment, Uploader, find_idle_key, upload_segment},
+    uploader::{UploadOutcome, UploadResumeSegment, UploadSegment, Uploader, find_idle_key},
 };
 use crate::server::{SnapshotServer, create_replica_error, wait_for_current_replica};
 
@@ -28,8 +29,6 @@ use crate::server::{SnapshotServer, create_replica_error, wait_for_current_repli
 const ROUND_INTERVAL: Duration = Duration::from_secs(4);
 const SCAN_INTERVAL: Duration = Duration::from_millis(250);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
-/// A chain that claims a time this far ahead of its leader's clock ends.
-const MAX_CLOCK_LEAD: Duration = Duration::from_secs(60);
 /// How long a chain waits for a replica that does not answer, if no other has its next entry.
 const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_secs(60);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -166,7 +165,8 @@ impl Archiver {
     /// Archives every write that was acknowledged before the call.
     async fn run_round(&self, key: GlobalShardId, state: &mut RoundState) -> Result<ArchiveCursor> {
         let _permit = self.permits.acquire_permit(key).await;
-        let now = truncate_to_micros(self.server.runtime.get_unix_time());
+        let time = self.server.cluster.get_clock().read_time().await?;
+        let now = truncate_to_micros(time.unix_time);
         let (replica, mut cursor) = self.read_cursor(key).await?;
         let (last_index, end_time) = match cursor.cutover {
             // The children have the later writes.
@@ -181,6 +181,17 @@ impl Archiver {
             let cause = "an earlier leader had a later clock";
             return Err(end_chain(replica.get_group(), key, cursor, cause).await);
         }
+        if time.has_jumped_since(cursor.end_time) {
+            let cause = "the cluster's time has jumped";
+            return Err(end_chain(replica.get_group(), key, cursor, cause).await);
+        }
+        // The disks may be old or copied, so another history may have continued the chain before this start.
+        let mut start_time =
+            Some(truncate_to_micros(now.saturating_sub(time.uptime))).filter(|&start_time| {
+                start_time > cursor.end_time
+                    && cursor.cutover.is_none()
+                    && self.server.runtime.get_cluster_version() >= ClusterVersion::V5
+            });
         loop {
             // Each uploader checks the cursor after `last_index` is applied, so no entry has ended the chain.
             let request = UploadSegment {
@@ -189,7 +200,10 @@ impl Archiver {
                 last_index,
                 end_time,
             };
-            let Some(next) = self.upload_from_any_replica(request, state).await? else {
+            let Some(next) = self
+                .upload_from_any_replica(request, start_time, state)
+                .await?
+            else {
                 let cause = "no replica has retained the next entry";
                 return Err(end_chain(replica.get_group(), key, cursor, cause).await);
             };
@@ -203,17 +217,18 @@ impl Archiver {
                 return Err(create_replica_error());
             }
             self.delete_idle_segment(cursor);
-            if next.log_index >= last_index {
+            if start_time.take().is_none() && next.log_index >= last_index {
                 return Ok(next);
             }
             cursor = next;
         }
     }
 
-    /// Returns `None` if the chain cannot continue.
+    /// Returns `None` if the chain cannot continue. With `start_time`, it uploads a `SegmentKind::Resume`.
     async fn upload_from_any_replica(
         &self,
         request: UploadSegment,
+        start_time: Option<Duration>,
         state: &mut RoundState,
     ) -> Result<Option<ArchiveCursor>> {
         let (server, local_id) = (&self.server, self.server.cluster.get_node_id());
@@ -226,12 +241,26 @@ impl Archiver {
         node_ids.sort_by_key(|&id| (Some(id) != state.uploader_id, id != local_id));
         let (mut last_error, mut is_entry_missing, mut is_entry_retained) = (None, false, false);
         for node_id in node_ids {
-            let response = match node_id == local_id {
-                true => upload_segment(self.uploader.clone(), request).await,
-                false if self.transport.get_peer_status(node_id).is_down => {
+            let response = match start_time {
+                _ if node_id == local_id => {
+                    self.uploader
+                        .clone()
+                        .upload_segment(request, start_time)
+                        .await
+                }
+                _ if self.transport.get_peer_status(node_id).is_down => {
                     Err(Error::Unavailable(format!("peer {node_id} is down")))
                 }
-                false => (server.repository.call_healthy_holder(node_id, &request))
+                Some(start_time) => {
+                    let request = UploadResumeSegment {
+                        request,
+                        start_time,
+                    };
+                    (server.repository.call_healthy_holder(node_id, &request))
+                        .await
+                        .flatten()
+                }
+                None => (server.repository.call_healthy_holder(node_id, &request))
                     .await
                     .flatten(),
             };

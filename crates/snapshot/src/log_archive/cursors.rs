@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_backup::{ArchiveBase, ChainLink, SnapshotIndex};
-use liveshard_model::{ArchiveCursor, Error, Result, Tagged, truncate_to_micros};
+use liveshard_model::{ArchiveCursor, Error, Result, Tagged};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::Collection;
 
@@ -32,7 +32,7 @@ pub(crate) async fn create_base(
     start_cursors: Vec<ArchiveCursor>,
 ) -> Result<ArchiveBase> {
     let archive_id = collection.require_backup_schedule()?.archive_id;
-    let time = truncate_to_micros(snapshots.runtime.get_unix_time());
+    let time = snapshots.read_time().await?;
     let cursors = sync_shards(snapshots, collection, time, Some(index)).await?;
     // The leaders have read their clocks after the capture too, and this node's may be behind.
     let end_times = cursors.iter().map(|cursor| cursor.end_time);

@@ -3,9 +3,11 @@
 
 mod archiver;
 mod cursors;
+mod expiry;
 mod permits;
 mod requests;
 mod scheduler;
+mod sources;
 mod status;
 mod time_restore;
 mod uploader;
@@ -16,10 +18,11 @@ pub(crate) use cursors::{create_base, sync_collection};
 use liveshard_routing::register_handler;
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{ShardMap, SplitStage};
-pub(crate) use requests::release_archive;
 pub use requests::{flush_archive, remove_schedule, set_schedule};
+pub(crate) use requests::{release_archive, start_passes};
+pub use sources::list_restore_windows;
 pub use status::describe_schedules;
-pub use time_restore::{list_restore_windows, restore_to_time};
+pub use time_restore::restore_to_time;
 
 use crate::{SnapshotCoordinator, SnapshotServer};
 
@@ -35,8 +38,8 @@ pub(crate) fn start_archive_tasks(
     let archiver = archiver::Archiver::new(server.clone(), transport.clone(), uploader.clone());
     let scheduler = scheduler::Scheduler::new(snapshots.clone());
     register_handler(transport, &uploader, uploader::upload_segment);
+    register_handler(transport, &uploader, uploader::upload_resume_segment);
     register_handler(transport, &archiver, archiver::sync_shard);
-    register_handler(transport, server, status::report_cursors);
     register_handler(transport, &scheduler, scheduler::run_schedule);
     runtime.spawn_task(archiver.archive_shards()).detach();
     runtime.spawn_task(scheduler.run_schedules()).detach();

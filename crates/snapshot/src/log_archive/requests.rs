@@ -1,22 +1,21 @@
 //! Creates and removes backup schedules.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::{ArchiveId, BackupPolicy, CollectionId, Error, Result, Tagged};
 use liveshard_routing::resolve_current_collection;
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, ScheduleCommand, ShardMap};
-use tokio::time::timeout;
+use liveshard_transfer::CursorReports;
+use tokio::time::{Instant, sleep};
 
-use super::{
-    cursors::sync_collection,
-    scheduler::RunSchedule,
-    status::{CursorReports, iterate_scheduled},
-};
+use super::{cursors::sync_collection, scheduler::RunSchedule, status::iterate_scheduled};
 use crate::SnapshotCoordinator;
 
-/// An unreachable store delays the deletion of a collection or of its schedule by this time.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The deletion of a collection or of its schedule waits until the archive has made no progress for this time.
+const FLUSH_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_FLUSH_COUNT: u32 = 3;
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Outlasts the detection of a failed scheduler.
 const SCHEDULER_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(15));
 
@@ -65,13 +64,42 @@ pub async fn remove_schedule(
     let resolved = resolve_current_collection(&snapshots.cluster, &collection_name).await?;
     let collection = resolved.collection;
     let command = ScheduleCommand::Remove(collection.require_backup_schedule()?.archive_id);
-    flush_archive(&snapshots, &collection.name).await;
+    flush_archive(&snapshots, &collection.name).await?;
     submit_command(&snapshots, collection.id, command).await
 }
 
-/// Tries to archive the logs of a collection with a schedule through the present.
-pub async fn flush_archive(snapshots: &SnapshotCoordinator, collection_name: &str) {
-    let (cluster, time) = (&snapshots.cluster, snapshots.runtime.get_unix_time());
+/// Tries to archive the logs of a collection with a schedule through the present. Fails only if it cannot
+/// read the current map or the time.
+pub async fn flush_archive(snapshots: &SnapshotCoordinator, collection_name: &str) -> Result<()> {
+    let map = snapshots.cluster.read_linearizable_map().await?;
+    if iterate_scheduled(&map).all(|collection| collection.name != collection_name) {
+        return Ok(());
+    }
+    drop(map);
+    // The collection accepts writes during a flush, so a long one is repeated.
+    for _ in 0..MAX_FLUSH_COUNT {
+        let (start_instant, time) = (Instant::now(), snapshots.read_time().await?);
+        if !flush_until(snapshots, collection_name, time).await {
+            tracing::warn!(
+                collection_name,
+                "the log archive ends before the last writes"
+            );
+            break;
+        }
+        if start_instant.elapsed() < PROGRESS_POLL_INTERVAL {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the archive has reached `time`.
+async fn flush_until(
+    snapshots: &SnapshotCoordinator,
+    collection_name: &str,
+    time: Duration,
+) -> bool {
+    let cluster = &snapshots.cluster;
     let find_collection = |map: &ShardMap| {
         (iterate_scheduled(map).find(|collection| collection.name == collection_name)).cloned()
     };
@@ -91,11 +119,35 @@ pub async fn flush_archive(snapshots: &SnapshotCoordinator, collection_name: &st
         }
         Ok::<_, Error>(())
     };
-    if !matches!(timeout(FLUSH_TIMEOUT, flush).await, Ok(Ok(()))) {
-        tracing::warn!(
-            collection_name,
-            "the log archive ends before the last writes"
-        );
+    tokio::select! {
+        biased;
+        result = flush => result.is_ok(),
+        () = wait_for_stall(snapshots, collection_name, time) => false,
+    }
+}
+
+/// Returns once no shard of the collection has advanced toward `time` for `FLUSH_IDLE_TIMEOUT`.
+async fn wait_for_stall(snapshots: &SnapshotCoordinator, collection_name: &str, time: Duration) {
+    let (mut positions, mut progress_instant) = (BTreeMap::new(), Instant::now());
+    while progress_instant.elapsed() < FLUSH_IDLE_TIMEOUT {
+        sleep(PROGRESS_POLL_INTERVAL).await;
+        let map = snapshots.cluster.load_map();
+        let reports = CursorReports::collect(&snapshots.transport, &map).await;
+        // A split's parent has the name too.
+        let collections = (map.collections.values()).filter(|other| other.name == collection_name);
+        for cursor in
+            collections.flat_map(|collection| reports.iterate_cursors(collection).flatten())
+        {
+            let position = if cursor.end_time < time {
+                cursor.log_index
+            } else {
+                u64::MAX
+            };
+            let last_position = positions.entry(cursor.chain_id).or_insert(position);
+            if position > *last_position {
+                (*last_position, progress_instant) = (position, Instant::now());
+            }
+        }
     }
 }
 
@@ -108,7 +160,7 @@ async fn wait_for_parents(snapshots: &SnapshotCoordinator, child_id: CollectionI
         else {
             return;
         };
-        let reports = CursorReports::collect(snapshots, &map).await;
+        let reports = CursorReports::collect(&snapshots.transport, &map).await;
         if reports.has_ended_chains(&map.collections[&split.parent_id]) {
             return;
         }
@@ -123,17 +175,23 @@ pub(crate) async fn release_archive(
     archive_id: ArchiveId,
 ) -> Result<()> {
     let store = snapshots.repository.require_store()?;
-    let backups = store.list_scheduled_backups().await?;
-    let result = store.expire_archive(archive_id, &backups).await;
-    let map = snapshots.cluster.load_map();
-    for collection in iterate_scheduled(&map) {
-        if (collection.backup_schedule.iter()).any(|schedule| schedule.archive_id == archive_id) {
+    let result = store.expire_archive(archive_id).await;
+    start_passes(&snapshots, |id| id == archive_id);
+    result
+}
+
+/// Starts a pass of each schedule whose archive `is_selected`, without waiting for it.
+pub(crate) fn start_passes(
+    snapshots: &Arc<SnapshotCoordinator>,
+    is_selected: impl Fn(ArchiveId) -> bool,
+) {
+    for collection in iterate_scheduled(&snapshots.cluster.load_map()) {
+        if (collection.backup_schedule.iter()).any(|schedule| is_selected(schedule.archive_id)) {
             let (caller, id) = (snapshots.clone(), collection.id);
             let call = async move { call_scheduler(&caller, id).await };
             snapshots.runtime.spawn_task(call).detach();
         }
     }
-    result
 }
 
 async fn call_scheduler(snapshots: &SnapshotCoordinator, id: CollectionId) -> Result<()> {

@@ -3,14 +3,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use liveshard_backup::{
-    ArchiveBase, BackupStore, ScheduledBackup, compute_windows, merge_windows, reaches_cursors,
+use liveshard_backup::{Coverage, Damage, Forks, ScheduledBackup};
+use liveshard_model::{
+    ArchiveCursor, ArchiveId, ClusterVersion, CollectionId, Error, Result, Tagged,
 };
-use liveshard_model::{ArchiveCursor, ArchiveId, CollectionId, Result, Tagged};
 use liveshard_runtime::{Backoff, Executor};
-use liveshard_shard_map::{
-    ArchiveRecord, BackupSchedule, Collection, Command, FileLocation, ScheduleCommand,
-};
+use liveshard_shard_map::{ArchiveRecord, BackupSchedule, Collection, Command, ScheduleCommand};
+use liveshard_transfer::CursorReports;
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -21,9 +20,11 @@ use tokio::{
 use super::{
     SPLIT_BACKOFF,
     cursors::sync_collection,
+    expiry::{ArchiveBackups, find_recent_fork_time},
     has_schedule, is_split_finishing,
     permits::KeyedPermits,
-    status::{CursorReports, compute_chain_digest, iterate_scheduled},
+    sources::{list_windows, read_coverages},
+    status::{compute_chain_digest, has_new_chain, iterate_scheduled},
 };
 use crate::{
     SnapshotCoordinator,
@@ -34,6 +35,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Without another cause, a pass runs this often. It finds damage to the store, and expires backups.
 const MAX_PASS_INTERVAL: Duration = Duration::from_hours(1);
 const PASS_BACKOFF: Backoff = Backoff::new(POLL_INTERVAL, Duration::from_secs(60));
+const MAX_DELEGATE_COUNT: usize = 3;
 const MAX_RECORDED_WINDOW_COUNT: usize = 32;
 
 /// Runs one pass of a collection's schedule. Afterwards a backup continues the current chains.
@@ -88,7 +90,8 @@ impl Scheduler {
             if !cluster.is_first_reachable_node(&map) {
                 continue;
             }
-            let reports = CursorReports::collect(&self.snapshots, &map).await;
+            let reports = CursorReports::collect(&self.snapshots.transport, &map).await;
+            let now = self.snapshots.read_time().await.unwrap_or_default();
             for collection in iterate_scheduled(&map) {
                 let sender = previous_senders.remove(&collection.id).unwrap_or_else(|| {
                     let (sender, receiver) = watch::channel(true);
@@ -98,9 +101,9 @@ impl Scheduler {
                 });
                 let is_due = (collection.backup_schedule.iter()).any(|schedule| {
                     let time = (schedule.record.as_ref()).map(|record| record.last_backup_time);
-                    time.is_none_or(|time| self.is_backup_due(schedule, time))
+                    time.is_none_or(|time| is_backup_due(schedule, time, now))
                 });
-                sender.send_replace(is_due || reports.has_new_chain(collection));
+                sender.send_replace(is_due || has_new_chain(&reports, collection));
                 senders.insert(collection.id, sender);
             }
         }
@@ -128,34 +131,34 @@ impl Scheduler {
         }
     }
 
-    fn is_backup_due(&self, schedule: &BackupSchedule, last_backup_time: Duration) -> bool {
-        self.snapshots.runtime.get_unix_time() >= last_backup_time + schedule.policy.interval
-    }
-
     async fn run_pass(&self, id: CollectionId) -> Result<()> {
         let (_permit, snapshots) = (self.permits.acquire_permit(id).await, &self.snapshots);
-        let store = snapshots.repository.require_store()?;
         let map = snapshots.cluster.read_linearizable_map().await?;
         let collection = map.require_collection(id)?.clone();
         drop(map);
         let schedule = collection.require_backup_schedule()?;
+        if let Some(result) = self.delegate_pass(id, schedule).await {
+            return result;
+        }
+        let load_state = || ArchiveState::load(snapshots, &collection, schedule.archive_id);
 
-        let mut state = ArchiveState::load(snapshots, &collection, schedule.archive_id).await?;
-        let mut backoff = SPLIT_BACKOFF;
+        let (mut state, mut backoff) = (load_state().await?, SPLIT_BACKOFF);
         // The parents upload their last segments after the switch.
-        while state.current_base.is_none()
+        while state.find_current_index().is_none()
             && is_split_finishing(&snapshots.cluster.load_map(), &collection.name)
             && !backoff.is_expired()
         {
             backoff.wait_for_retry().await;
-            state = ArchiveState::load(snapshots, &collection, schedule.archive_id).await?;
+            state = load_state().await?;
         }
-        // A restore through a split needs the memory of a whole parent for each child.
-        let base =
-            (state.current_base.as_ref()).filter(|base| base.links.len() == state.cursors.len());
-        if base.is_none_or(|base| self.is_backup_due(schedule, base.time)) {
+        let base_time = state
+            .find_sufficient_backup()
+            .map(|backup| backup.base.time);
+        let now = snapshots.read_time().await?;
+        if base_time.is_none_or(|time| is_backup_due(schedule, time, now)) {
             // The backup can take hours, during which `status` must show whether the window is open.
-            if base.is_none() && schedule.record.is_some() {
+            if base_time.is_none() && schedule.record.is_some() {
+                state.read_all_coverages(snapshots).await?;
                 self.record_state(&collection, &state).await?;
             }
             let backup = run_backup(
@@ -170,76 +173,103 @@ impl Scheduler {
                 collection_name = collection.name,
                 "took a scheduled backup"
             );
-            state = ArchiveState::load(snapshots, &collection, schedule.archive_id).await?;
+            state = load_state().await?;
         }
-        let expiry = self.expire_backups(store, schedule, &mut state).await;
-        if let Err(error) = expiry {
-            tracing::warn!(collection_name = collection.name, %error, "cannot expire backups");
+        state.read_all_coverages(snapshots).await?;
+        if let Some(current_index) = state.find_current_index() {
+            let backups = ArchiveBackups {
+                archive_id: schedule.archive_id,
+                complete_backups: &state.backups,
+                coverages: &state.coverages,
+                incomplete_backups: &state.incomplete_backups,
+                current_index,
+            };
+            let mut deleted_names = Vec::new();
+            if let Err(error) = backups
+                .expire_backups(snapshots, id, &mut deleted_names)
+                .await
+            {
+                tracing::warn!(collection_name = collection.name, %error, "cannot expire backups");
+            }
+            (state.backups, state.coverages) = (state.backups.into_iter().zip(state.coverages))
+                .filter(|(backup, _)| !deleted_names.contains(&backup.name))
+                .unzip();
         }
         self.record_state(&collection, &state).await
     }
 
-    /// Keeps the last backup from before the retention period, and all later ones.
-    async fn expire_backups(
+    /// Makes another node run the pass if this one cannot write to the store, or finds it empty although
+    /// the schedule has a backup. Returns `None` if this node must run it.
+    async fn delegate_pass(
         &self,
-        store: &BackupStore,
+        id: CollectionId,
         schedule: &BackupSchedule,
-        state: &mut ArchiveState,
-    ) -> Result<()> {
-        let Some(current_time) = state.current_base.as_ref().map(|base| base.time) else {
-            return Ok(());
+    ) -> Option<Result<()>> {
+        let SnapshotCoordinator {
+            cluster,
+            repository,
+            ..
+        } = &*self.snapshots;
+        let map = cluster.load_map();
+        // A delegate has a higher id, so it delegates no further.
+        let node_ids = map.nodes.keys().copied().filter(|&node_id| {
+            node_id > cluster.get_node_id() && cluster.is_node_reachable(node_id)
+        });
+        let node_ids = Vec::from_iter(node_ids.take(MAX_DELEGATE_COUNT));
+        if node_ids.is_empty() || !cluster.is_first_reachable_node(&map) {
+            return None;
+        }
+        drop(map);
+        let check_store = async {
+            let store = repository.require_store()?;
+            store.write_probe().await?;
+            Ok::<_, Error>(schedule.record.is_none() || store.has_complete_backup().await?)
         };
-        let now = self.snapshots.runtime.get_unix_time();
-        let start_time = now
-            .saturating_sub(schedule.policy.retention)
-            .min(current_time);
-        let complete_times = state.iterate_bases().map(|base| base.time);
-        let first_time = complete_times.filter(|&time| time <= start_time).max();
-        for backup in state.backups.clone() {
-            // An incomplete backup that precedes a complete one has lost its coordinator.
-            let min_time = if backup.is_complete {
-                first_time
-            } else {
-                Some(current_time)
-            };
-            if Some(backup.base.time) < min_time && !self.is_being_restored(&backup.name) {
-                state.backups.retain(|other| other.name != backup.name);
-                store.delete_backup(&backup.name).await?;
-                tracing::info!(name = backup.name, "deleted an expired backup");
+        let store_result = check_store.await;
+        if store_result == Ok(true) {
+            return None;
+        }
+        tracing::warn!(error = ?store_result.err(), "this node cannot use the backup store, or finds no backup in it");
+        let mut result = None;
+        for node_id in node_ids {
+            let response = repository
+                .call_without_timeout(node_id, &RunSchedule(id))
+                .await;
+            if result.insert(response.flatten()).is_ok() {
+                break;
             }
         }
-        store
-            .expire_archive(schedule.archive_id, &state.backups)
-            .await
+        result
     }
 
-    fn is_being_restored(&self, backup_name: &str) -> bool {
-        (self.snapshots.cluster.load_map().restores.values()).any(|restore| {
-            matches!(&restore.contents.location, FileLocation::Backup { name } if name == backup_name)
-        })
-    }
-
+    /// `state` has all coverages.
     async fn record_state(&self, collection: &Collection, state: &ArchiveState) -> Result<()> {
-        let bases = Vec::from_iter(state.iterate_bases().cloned());
-        let store = self.snapshots.repository.require_store()?;
-        let mut windows = merge_windows(&compute_windows(store, &bases).await?);
-        if let Some(base) = &state.current_base {
-            // A clock that was ahead has dated anything later. The cursors extend the last window.
-            windows.retain(|window| window.start_time <= base.time);
-            if let Some(window) = windows.last_mut() {
-                window.end_time = base.time;
-            }
+        let (schedule, now) = (
+            collection.require_backup_schedule()?,
+            self.snapshots.read_time().await?,
+        );
+        let mut windows = list_windows(&state.coverages, now);
+        let current_backup = (state.find_current_index()).map(|index| &state.backups[index]);
+        if let Some((backup, last)) = current_backup.zip(windows.last_mut()) {
+            // The cursors extend the last window.
+            last.end_time = backup.base.time.max(last.start_time);
         }
         windows.drain(..windows.len().saturating_sub(MAX_RECORDED_WINDOW_COUNT));
-        let last_base = state.current_base.as_ref().or(bases.last());
-        let record = last_base.map(|base| ArchiveRecord {
-            last_backup_time: base.time,
+        let fork_time = find_recent_fork_time(&state.coverages, schedule.policy, now);
+        if fork_time.is_some() {
+            tracing::warn!(
+                collection_name = collection.name,
+                "no backup expires, because another history of this cluster has written its log archive"
+            );
+        }
+        let has_fork_time = self.snapshots.runtime.get_cluster_version() >= ClusterVersion::V5;
+        let record = (current_backup.or(state.backups.last())).map(|backup| ArchiveRecord {
+            last_backup_time: backup.base.time,
             windows,
-            chain_digest: (state.current_base.is_some())
-                .then(|| compute_chain_digest(&state.cursors)),
+            chain_digest: current_backup.map(|_| compute_chain_digest(&state.cursors)),
+            fork_time: fork_time.filter(|_| has_fork_time),
         });
-        let archive_id = collection.require_backup_schedule()?.archive_id;
-        let command = ScheduleCommand::Record(archive_id, record);
+        let command = ScheduleCommand::Record(schedule.archive_id, record);
         let command = Command::Schedule(collection.id, Tagged(command));
         self.snapshots
             .cluster
@@ -249,43 +279,68 @@ impl Scheduler {
     }
 }
 
+fn is_backup_due(schedule: &BackupSchedule, last_backup_time: Duration, now: Duration) -> bool {
+    now >= last_backup_time + schedule.policy.interval
+}
+
 struct ArchiveState {
     cursors: Vec<ArchiveCursor>,
-    /// Sorted by time.
+    /// The complete ones, sorted by time.
     backups: Vec<ScheduledBackup>,
-    /// The latest backup from which the store has every segment through `cursors`.
-    current_base: Option<ArchiveBase>,
+    incomplete_backups: Vec<ScheduledBackup>,
+    /// Those of all `backups`, or only that of the last one.
+    coverages: Vec<Coverage>,
 }
 
 impl ArchiveState {
+    /// Lists the whole archive only if its last backup does not lead to the cursors.
     async fn load(
         snapshots: &SnapshotCoordinator,
         collection: &Collection,
         archive_id: ArchiveId,
     ) -> Result<Self> {
         let store = snapshots.repository.require_store()?;
-        let mut backups = store.list_scheduled_backups().await?;
-        backups.retain(|backup| backup.base.archive_id == archive_id);
+        let (backups, incomplete_backups): (Vec<_>, _) = (store.list_scheduled_backups().await?)
+            .into_iter()
+            .filter(|backup| backup.base.archive_id == archive_id)
+            .partition(|backup| backup.is_complete);
+        let cursors = sync_collection(snapshots, collection, Duration::ZERO).await?;
+        let last_backups = &backups[backups.len().saturating_sub(1)..];
         let mut state = Self {
-            cursors: sync_collection(snapshots, collection, Duration::ZERO).await?,
+            coverages: read_coverages(snapshots, last_backups, &cursors, None).await?,
+            cursors,
             backups,
-            current_base: None,
+            incomplete_backups,
         };
-        let has_current_chains = |base: &&ArchiveBase| {
-            let chain_ids = base.links.iter().map(|link| link.chain_id);
-            chain_ids.eq(state.cursors.iter().map(|cursor| cursor.chain_id))
-        };
-        let base = state.iterate_bases().rfind(has_current_chains);
-        let base = base.or(state.iterate_bases().next_back()).cloned();
-        if let Some(base) = base
-            && reaches_cursors(store, &base, &state.cursors).await?
-        {
-            state.current_base = Some(base);
+        if state.find_current_index().is_none() {
+            state.read_all_coverages(snapshots).await?;
         }
         Ok(state)
     }
 
-    fn iterate_bases(&self) -> impl DoubleEndedIterator<Item = &ArchiveBase> {
-        (self.backups.iter()).filter_map(|backup| backup.is_complete.then_some(&backup.base))
+    async fn read_all_coverages(&mut self, snapshots: &SnapshotCoordinator) -> Result<()> {
+        if self.coverages.len() < self.backups.len() {
+            self.coverages = read_coverages(snapshots, &self.backups, &self.cursors, None).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the latest backup from which the store has every segment through `cursors`.
+    fn find_current_index(&self) -> Option<usize> {
+        let index = self.coverages.iter().rposition(Coverage::is_current)?;
+        Some(self.backups.len() - self.coverages.len() + index)
+    }
+
+    /// Returns the current backup, unless the schedule must replace it before its interval ends.
+    fn find_sufficient_backup(&self) -> Option<&ScheduledBackup> {
+        let index = self.find_current_index()?;
+        let coverages = &self.coverages[index + self.coverages.len() - self.backups.len()..][..1];
+        Some(&self.backups[index]).filter(|backup| {
+            // A restore through a split needs the memory of a whole parent for each child.
+            backup.base.links.len() == self.cursors.len()
+                && backup.damage == Damage::None
+                // In the store alone, only a later backup identifies this history.
+                && Forks::from_coverages(coverages, Duration::MAX).ambiguous_time.is_none()
+        })
     }
 }

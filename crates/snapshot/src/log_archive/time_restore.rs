@@ -1,55 +1,39 @@
 //! Finds the backup and the archived commands that restore a collection to a time.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use itertools::Itertools;
-use liveshard_backup::{BackupStore, ScheduledBackup, compute_windows, merge_windows};
+use liveshard_backup::{Coverage, Damage, Forks, HistoryScope, ScheduledBackup};
 use liveshard_model::{
-    ArchiveSource, Error, RestoreOptions, RestoreWindow, Result, SnapshotScope, TimeRestore,
-    TimeRestoreInfo, format_unix_time, truncate_to_micros,
+    ArchiveCursor, Error, MAX_CLOCK_LEAD, RestoreOptions, Result, SnapshotScope, TimeRestore,
+    TimeRestoreInfo, format_unix_time,
 };
-use liveshard_shard_map::{Collection, ShardMap, SnapshotContents};
-use tokio::time::timeout;
+use liveshard_shard_map::SnapshotContents;
+use tokio::time::{Instant, timeout};
 
-use super::{SPLIT_BACKOFF, cursors::sync_collection, is_split_finishing};
+use super::{
+    SPLIT_BACKOFF,
+    cursors::sync_collection,
+    is_split_finishing,
+    sources::{History, list_windows, load_history, read_coverages},
+};
 use crate::{
     RestoreCoordinator, SnapshotCoordinator,
     location::ResolvedInput,
     restore::{check_destination, restore_input},
 };
 
-/// A restore waits for a time that is at most this far ahead of the node's clock.
+/// A restore waits for a time that is at most this far ahead of the cluster's time.
 const MAX_FUTURE_TIME: Duration = Duration::from_secs(5);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(60);
+/// `latest` is refused if the store shows that the source has run this long after its last window.
+const MAX_LATEST_LAG: Duration = Duration::from_secs(10);
 
-/// The complete scheduled backups of one collection name in one cluster, sorted by time.
-struct History {
-    backups: Vec<ScheduledBackup>,
-    /// The collection of this cluster that still writes the archive of the last backup.
-    collection: Option<Arc<Collection>>,
-    /// If `backups` are those of an alias, the windows of the deleted collection that had its name.
-    earlier_windows: Vec<RestoreWindow>,
-}
-
-pub async fn list_restore_windows(
-    snapshots: Arc<SnapshotCoordinator>,
-    source: ArchiveSource,
-) -> Result<Vec<RestoreWindow>> {
-    let history = load_history(&snapshots, &source, None).await?;
-    let store = snapshots.repository.require_store()?;
-    let base_windows = compute_base_windows(store, &history.backups).await?;
-    let mut windows = history.earlier_windows;
-    let min_time = windows.last().map_or(Duration::ZERO, |last| last.end_time);
-    for mut window in merge_windows(&base_windows) {
-        window.start_time = window.start_time.max(min_time);
-        windows.extend((window.start_time <= window.end_time).then_some(window));
-    }
-    Ok(windows)
-}
+type RestorePlan = (TimeRestoreInfo, SnapshotContents);
 
 pub async fn restore_to_time(
     restores: Arc<RestoreCoordinator>,
-    request: TimeRestore,
+    mut request: TimeRestore,
     options: RestoreOptions,
 ) -> Result<TimeRestoreInfo> {
     restores.cluster.load_map().check_schedule_support()?;
@@ -63,180 +47,261 @@ pub async fn restore_to_time(
         || plan_restore(&restores.snapshots, &request),
         |error| matches!(error, Error::Unavailable(_)) && is_splitting(),
     );
-    let (mut info, contents) = plan.await?;
+    let (mut info, mut contents) = plan.await?;
     let scope = SnapshotScope::from_collection(&request.target_name);
     if request.is_dry_run {
         check_destination(&restores, &scope, &contents, &options).await?;
-    } else {
+        return Ok(info);
+    }
+    request.time = Some(info.time);
+    let mut failed_names = Vec::new();
+    loop {
         let checksum = None;
         let input = ResolvedInput::Stored { contents, checksum };
-        info.id = restore_input(restores, scope, input, options).await?;
+        let error =
+            match restore_input(restores.clone(), scope.clone(), input, options.clone()).await {
+                Ok(id) => return Ok(TimeRestoreInfo { id, ..info }),
+                Err(error @ Error::Internal(_)) => error,
+                Err(error) => return Err(error),
+            };
+        // A failed read has marked the backup as damaged, so another one may now be preferred.
+        failed_names.push(info.backup_name);
+        let plan = plan_restore(&restores.snapshots, &request).await.ok();
+        (info, contents) =
+            (plan.filter(|(info, _)| !failed_names.contains(&info.backup_name))).ok_or(error)?;
     }
-    Ok(info)
 }
 
 async fn plan_restore(
     snapshots: &SnapshotCoordinator,
     request: &TimeRestore,
-) -> Result<(TimeRestoreInfo, SnapshotContents)> {
-    let store = snapshots.repository.require_store()?;
-    let now = truncate_to_micros(snapshots.runtime.get_unix_time());
-    let History {
-        backups,
-        collection,
-        ..
-    } = load_history(snapshots, &request.source, request.time).await?;
-    let name = &backups[0].collection_name;
-    let mut time = request.time.unwrap_or(now);
-    let create_error = |time, cause: &str| {
-        let time = format_unix_time(time);
-        format!("Cannot restore collection `{name}` to {time}: {cause}")
+) -> Result<RestorePlan> {
+    let history = load_history(snapshots, &request.source, request.time).await?;
+    let time = match (request.time, &history.collection) {
+        (Some(time), _) => time,
+        // While a collection accepts writes, the caller expects the present.
+        (None, Some(_)) => history.now,
+        (None, None) => find_latest_time(snapshots, request, &history).await?,
     };
-    if time > now + MAX_FUTURE_TIME {
-        let cause = format!("the time is now {}", format_unix_time(now));
-        return Err(Error::InvalidInput(create_error(time, &cause)));
+    let mut planner = Planner {
+        snapshots,
+        history,
+        time,
+        cursors: Vec::new(),
+        lag_cause: None,
+    };
+    if time > planner.history.now + MAX_FUTURE_TIME {
+        let cause = format!("the time is now {}", format_unix_time(planner.history.now));
+        return Err(Error::InvalidInput(planner.describe_failure(&cause)));
     }
-    let mut sync_error = None;
-    if let Some(collection) = &collection {
-        sync_error = match timeout(SYNC_TIMEOUT, sync_collection(snapshots, collection, time)).await
-        {
-            Ok(result) => result.err().map(|error| error.to_string()),
-            Err(_) => Some(format!(
+    planner.sync_archive(request.time.is_none()).await;
+    planner.plan_replay().await
+}
+
+/// Returns the end of the last window of a source that this cluster does not archive, unless the map or
+/// the store shows that the source has later writes.
+async fn find_latest_time(
+    snapshots: &SnapshotCoordinator,
+    request: &TimeRestore,
+    history: &History,
+) -> Result<Duration> {
+    let (start_instant, name) = (Instant::now(), &request.source.collection_name);
+    let max_time = history.now + MAX_FUTURE_TIME;
+    let count = (history.backups).partition_point(|backup| backup.base.time <= max_time);
+    let backups = &history.backups[count.saturating_sub(1)..count];
+    let mut coverages = read_coverages(snapshots, backups, &[], None).await?;
+    if coverages
+        .iter()
+        .all(|coverage| coverage.find_end_time().is_none())
+    {
+        coverages = read_coverages(snapshots, &history.backups[..count], &[], None).await?;
+    }
+    let create_message =
+        |cause: &str| format!("Cannot restore collection `{name}` to `latest`: {cause}");
+    let Some(end_time) = coverages.iter().filter_map(Coverage::find_end_time).max() else {
+        return Err(Error::InvalidInput(create_message(
+            "the store has no intact log archive of it",
+        )));
+    };
+    let create_message = |cause: &str| {
+        let time = format_unix_time(end_time);
+        create_message(&format!(
+            "{cause}. The last window ends at {time}. To restore that state, pass that time"
+        ))
+    };
+
+    let is_remote = (request.source.cluster_id).is_some_and(|id| id != history.map.cluster_id)
+        || request.source.backup_name.is_some();
+    // The target has never been written, or else the restore fails.
+    let target_id = (history.map.resolve_name(&request.target_name)).map(|target| target.id);
+    if let Some(collection) = history.map.resolve_name(name)
+        && !is_remote
+        && Some(collection.id) != target_id
+    {
+        return Err(match collection.backup_schedule {
+            Some(_) => Error::Unavailable(create_message(
+                "the schedule of the current collection has no complete backup yet",
+            )),
+            None => Error::InvalidInput(create_message(
+                "the current collection has no backup schedule, so its later writes are not archived",
+            )),
+        });
+    }
+    let times = coverages.iter().map(Coverage::find_last_shard_time);
+    let times = (times.chain(backups.iter().map(|backup| backup.base.time)))
+        .chain(history.incomplete_time.filter(|&time| time <= max_time));
+    // A running source has extended the chains that were listed later.
+    match times
+        .max()
+        .filter(|&time| time > end_time + MAX_LATEST_LAG + start_instant.elapsed())
+    {
+        Some(time) => Err(Error::InvalidInput(create_message(&format!(
+            "it existed until at least {}, but the store lacks the log or the backup of a shard",
+            format_unix_time(time)
+        )))),
+        None => Ok(end_time),
+    }
+}
+
+struct Planner<'a> {
+    snapshots: &'a SnapshotCoordinator,
+    history: History,
+    time: Duration,
+    /// Those of `History::collection` that are known.
+    cursors: Vec<ArchiveCursor>,
+    /// Why the archive may reach `time` later.
+    lag_cause: Option<String>,
+}
+
+impl Planner<'_> {
+    fn describe_failure(&self, cause: &str) -> String {
+        let (name, time) = (
+            &self.history.backups[0].collection_name,
+            format_unix_time(self.time),
+        );
+        format!("Cannot restore collection `{name}` to {time}: {cause}")
+    }
+
+    fn find_cursor_time(&self) -> Option<Duration> {
+        self.cursors.iter().map(|cursor| cursor.end_time).min()
+    }
+
+    /// Archives the source's logs through `time`. With `is_latest`, advances `time` as far as they reach.
+    async fn sync_archive(&mut self, is_latest: bool) {
+        let Some(collection) = &self.history.collection else {
+            return;
+        };
+        let sync = timeout(
+            SYNC_TIMEOUT,
+            sync_collection(self.snapshots, collection, self.time),
+        );
+        let result = match sync.await {
+            Ok(result) => result.map_err(|error| error.to_string()),
+            Err(_) => Err(format!(
                 "The archive did not catch up within {SYNC_TIMEOUT:?}"
             )),
         };
-    }
-    let is_splitting =
-        collection.is_some() && is_split_finishing(&snapshots.cluster.load_map(), name);
-    let mut backup = backups.iter().rfind(|backup| backup.base.time <= time);
-    if request.time.is_none() {
-        let max_time = now + MAX_FUTURE_TIME;
-        backup = backups.iter().rfind(|backup| backup.base.time <= max_time);
-        let windows = compute_base_windows(store, backup).await?;
-        let end_time = (windows.into_iter().flatten().last()).map(|window| window.end_time);
-        // While a collection accepts writes, the caller expects the present.
-        time =
-            (end_time.filter(|&end_time| end_time >= now || collection.is_none())).unwrap_or(time);
-    }
-    if let Some(backup) = backup
-        && let Some(plan) = plan_from_backup(store, backup, time).await?
-    {
-        return Ok(plan);
-    }
-
-    // An earlier backup may be on another fork. The listing of a directory can also miss an idle segment.
-    let base_windows = compute_base_windows(store, &backups).await?;
-    let has_time = |window: RestoreWindow| (window.start_time..=window.end_time).contains(&time);
-    if let Some(index) = (base_windows.iter()).rposition(|window| window.is_some_and(has_time))
-        && let Some(plan) = plan_from_backup(store, &backups[index], time).await?
-    {
-        return Ok(plan);
-    }
-    let windows = merge_windows(&base_windows);
-    let cause = match windows.is_empty() {
-        true => "the store has no intact log archive of it".to_owned(),
-        false => format!("the store covers only {}", windows.iter().join(", and ")),
-    };
-    let is_after_windows = windows.last().is_some_and(|window| window.end_time < time);
-    let sync_error = sync_error.or(is_splitting.then(|| "Its split is finishing".into()));
-    Err(match sync_error.filter(|_| is_after_windows) {
-        Some(error) => Error::Unavailable(create_error(time, &format!("{cause}. {error}"))),
-        None => Error::InvalidInput(create_error(time, &cause)),
-    })
-}
-
-async fn plan_from_backup(
-    store: &BackupStore,
-    backup: &ScheduledBackup,
-    time: Duration,
-) -> Result<Option<(TimeRestoreInfo, SnapshotContents)>> {
-    let plan = store.read_complete_plan(&backup.name).await?;
-    let mut contents = plan.to_contents();
-    let Some(index) = store.plan_replay(plan, time).await? else {
-        return Ok(None);
-    };
-    contents.index = index.to_bytes();
-    let info = TimeRestoreInfo {
-        id: None,
-        time,
-        backup_name: backup.name.clone(),
-    };
-    Ok(Some((info, contents)))
-}
-
-async fn compute_base_windows(
-    store: &BackupStore,
-    backups: impl IntoIterator<Item = &ScheduledBackup>,
-) -> Result<Vec<Option<RestoreWindow>>> {
-    let bases = Vec::from_iter(backups.into_iter().map(|backup| backup.base.clone()));
-    compute_windows(store, &bases).await
-}
-
-/// The result has a backup. An alias selects a deleted collection of its name until the end of that
-/// collection's last window, and its own collection for `None` and for later times.
-async fn load_history(
-    snapshots: &SnapshotCoordinator,
-    source: &ArchiveSource,
-    time: Option<Duration>,
-) -> Result<History> {
-    let store = snapshots.repository.require_store()?;
-    let mut backups = store.list_scheduled_backups().await?;
-    backups.retain(|backup| backup.is_complete);
-    let map = snapshots.cluster.load_map();
-    let (mut backups, aliased_backups): (Vec<_>, Vec<_>) = (select_backups(&map, backups, source)?
-        .into_iter())
-    .partition(|backup| backup.collection_name == source.collection_name);
-    let mut earlier_windows = Vec::new();
-    if !aliased_backups.is_empty() {
-        let windows = merge_windows(&compute_base_windows(store, &backups).await?);
-        if (time.zip(windows.last())).is_none_or(|(time, last)| time > last.end_time) {
-            (backups, earlier_windows) = (aliased_backups, windows);
+        (self.cursors, self.lag_cause) = match result {
+            Ok(cursors) => (cursors, None),
+            Err(cause) => (
+                self.history.collect_cursors(self.snapshots).await,
+                Some(cause),
+            ),
+        };
+        if is_latest && self.lag_cause.is_none() {
+            self.time = self.find_cursor_time().unwrap_or(self.time);
+        }
+        if is_split_finishing(&self.snapshots.cluster.load_map(), &collection.name) {
+            (self.lag_cause).get_or_insert_with(|| "Its split is finishing".into());
         }
     }
-    let last = backups.last().expect("the selection has a backup");
-    let collection = map
-        .resolve_name(&last.collection_name)
-        .filter(|collection| {
-            (collection.backup_schedule.iter())
-                .any(|schedule| schedule.archive_id == last.base.archive_id)
-        });
-    Ok(History {
-        collection: collection.cloned(),
-        earlier_windows,
-        backups,
-    })
-}
 
-/// Never mixes clusters, because their collections of one name may be unrelated.
-fn select_backups(
-    map: &ShardMap,
-    mut backups: Vec<ScheduledBackup>,
-    source: &ArchiveSource,
-) -> Result<Vec<ScheduledBackup>> {
-    backups.retain(|backup| (source.cluster_id).is_none_or(|id| backup.cluster_id == id));
-    let name = &source.collection_name;
-    let current_name = (map.resolve_name(name)).map(|collection| &collection.name);
-    // This cluster ranks above the others, and only its names can be aliases.
-    let rank_backup = |backup: &ScheduledBackup| match backup.cluster_id == map.cluster_id {
-        true if backup.collection_name == *name => Some(1),
-        true if Some(&backup.collection_name) == current_name => Some(1),
-        is_own => (!is_own && backup.collection_name == *name).then_some(0),
-    };
-    let best_rank = backups.iter().filter_map(rank_backup).max().ok_or_else(|| {
-        Error::NotFound(format!(
-            "The store has no complete scheduled backup of collection `{name}`{}. A restore to a time \
-             needs an earlier `liveshard backup schedule`",
-            source.cluster_id.map_or_else(String::new, |id| format!(" from cluster {id}"))
-        ))
-    })?;
-    backups.retain(|backup| rank_backup(backup) == Some(best_rank));
-    let cluster_ids = BTreeSet::from_iter(backups.iter().map(|backup| backup.cluster_id));
-    if cluster_ids.len() > 1 {
-        return Err(Error::InvalidInput(format!(
-            "The clusters {} have each archived a collection `{name}`. Select one with \
-             --source-cluster-id (REST: source_cluster_id). GET /backups shows the cluster of each backup",
-            cluster_ids.iter().join(", ")
-        )));
+    async fn plan_replay(&self) -> Result<RestorePlan> {
+        let (backups, now) = (&self.history.backups, self.history.now);
+        let read_coverages =
+            |backups| read_coverages(self.snapshots, backups, &self.cursors, Some(self.time));
+        // The cursors identify their history, so the other backups need no listing.
+        if !self.cursors.is_empty()
+            && let Some(backup) = backups.iter().rfind(|backup| backup.base.time <= self.time)
+            && backup.damage == Damage::None
+            && let last_backups = std::slice::from_ref(backup)
+            && let coverages = read_coverages(last_backups).await?
+            && let Some(plan) =
+                (self.plan_from_backups(last_backups, &coverages, HistoryScope::Current)).await?
+        {
+            return Ok(plan);
+        }
+        let coverages = read_coverages(backups).await?;
+        let plan_in_scope = |scope| self.plan_from_backups(backups, &coverages, scope);
+        if let Some(plan) = plan_in_scope(HistoryScope::Current).await? {
+            return Ok(plan);
+        }
+        // Any segment beyond a cursor belongs to another history.
+        let cursor_time = self.find_cursor_time().unwrap_or(Duration::MAX);
+        let mut windows = list_windows(&coverages, now);
+        windows.retain_mut(|window| {
+            window.end_time = window.end_time.min(cursor_time);
+            window.start_time <= window.end_time
+        });
+        if windows.iter().any(|window| window.contains_time(self.time)) {
+            let forks = Forks::from_coverages(&coverages, now + MAX_CLOCK_LEAD);
+            if let Some(fork_time) = forks.ambiguous_time.filter(|&time| time < self.time) {
+                return Err(Error::InvalidInput(self.describe_failure(&format!(
+                    "its archive has two histories since {}, because a copy of the cluster has used the \
+                     store or the clocks went back. Select one with --source-backup (REST: source_backup) \
+                     and the name of a later backup, which the log of its cluster has",
+                    format_unix_time(fork_time)
+                ))));
+            }
+            if let Some(plan) = plan_in_scope(HistoryScope::All).await? {
+                return Ok(plan);
+            }
+        }
+        let mut cause = match windows.is_empty() {
+            true => "the store has no intact log archive of it".to_owned(),
+            false => format!("the store covers only {}", windows.iter().join(", and ")),
+        };
+        if let Some(text) =
+            (coverages.iter().rev()).find_map(|coverage| coverage.describe_corruption(self.time))
+        {
+            cause += &format!(". {text}");
+        }
+        let is_after_windows = windows
+            .last()
+            .is_some_and(|window| window.end_time < self.time);
+        Err(match self.lag_cause.as_ref().filter(|_| is_after_windows) {
+            Some(lag_cause) => {
+                Error::Unavailable(self.describe_failure(&format!("{cause}. {lag_cause}")))
+            }
+            None => Error::InvalidInput(self.describe_failure(&cause)),
+        })
     }
-    Ok(backups)
+
+    /// Uses the last of the least damaged backups that reach `time`.
+    async fn plan_from_backups(
+        &self,
+        backups: &[ScheduledBackup],
+        coverages: &[Coverage],
+        scope: HistoryScope,
+    ) -> Result<Option<RestorePlan>> {
+        let (repository, time) = (&self.snapshots.repository, self.time);
+        let selection = (backups.iter().zip(coverages))
+            .sorted_by_key(|(backup, _)| (backup.damage, Reverse(backup.base.time)))
+            .find_map(|(backup, coverage)| Some((backup, coverage.select_paths(time, scope)?)));
+        let Some((backup, paths)) = selection else {
+            return Ok(None);
+        };
+        let plan = (repository.require_store()?.read_complete_plan(&backup.name)).await?;
+        let mut contents = plan.to_contents();
+        let Some(index) = repository.plan_replay(plan, paths, time).await? else {
+            return Ok(None);
+        };
+        contents.index = index.to_bytes();
+        let info = TimeRestoreInfo {
+            id: None,
+            time,
+            backup_name: backup.name.clone(),
+        };
+        Ok(Some((info, contents)))
+    }
 }

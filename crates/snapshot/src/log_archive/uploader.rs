@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_backup::{SegmentKey, SegmentKind};
+use liveshard_backup::{BackupStore, SegmentKey, SegmentKind};
 use liveshard_model::{ArchiveCursor, Error, GlobalShardId, Result, SegmentId, Tagged};
 use liveshard_replica::CommandKind;
 use liveshard_replication::LoggedCommand;
@@ -11,14 +11,20 @@ use liveshard_transport::{Rpc, TrafficClass};
 use liveshard_wal::WalError;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::server::{SnapshotServer, create_replica_error, wait_for_current_replica};
 
 /// A larger entry has its own segment.
 const SEGMENT_BYTES: usize = 4 << 20;
-/// Per node. An upload holds its commands twice, and a larger segment counts as several.
-const PARALLEL_UPLOAD_COUNT: usize = 4;
+/// Bounds the commands that a node uploads at once, unless one entry is larger. An upload holds them twice.
+const PARALLEL_UPLOAD_BYTES: usize = 16 << 20;
+/// What a smaller upload counts as, which limits a node to 64 requests.
+const MIN_UPLOAD_BYTES: usize = 256 << 10;
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const UPLOAD_TIME_PER_MIB: Duration = Duration::from_secs(4);
 
@@ -38,6 +44,19 @@ impl Rpc for UploadSegment {
     type Response = Result<UploadOutcome>;
 }
 
+/// Uploads a `SegmentKind::Resume` after the cursor of `request`. Since cluster version 5.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct UploadResumeSegment {
+    pub request: UploadSegment,
+    pub start_time: Duration,
+}
+
+impl Rpc for UploadResumeSegment {
+    const NAME: &'static str = "archive.upload_resume_segment";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = Result<UploadOutcome>;
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum UploadOutcome {
     /// The cursor after the segment.
@@ -53,15 +72,25 @@ pub(super) struct Uploader {
     permits: Semaphore,
     /// Uploads fail with it until a probe succeeds. A hung store therefore accumulates no requests.
     store_error: Mutex<Option<Error>>,
+    /// When the store last had a backup.
+    check_instant: Mutex<Option<Instant>>,
 }
 
 pub(super) async fn upload_segment(
     uploader: Arc<Uploader>,
     request: UploadSegment,
 ) -> Result<UploadOutcome> {
-    let runtime = uploader.server.runtime.clone();
-    let upload = async move { uploader.upload_entries(request).await };
-    runtime.spawn_task_on(Executor::Bulk, upload).await
+    uploader.upload_segment(request, None).await
+}
+
+pub(super) async fn upload_resume_segment(
+    uploader: Arc<Uploader>,
+    UploadResumeSegment {
+        request,
+        start_time,
+    }: UploadResumeSegment,
+) -> Result<UploadOutcome> {
+    uploader.upload_segment(request, Some(start_time)).await
 }
 
 /// Returns the key of the empty segment at the end of `cursor`'s chain.
@@ -95,12 +124,27 @@ impl Uploader {
     pub fn new(server: Arc<SnapshotServer>) -> Arc<Self> {
         Arc::new(Self {
             server,
-            permits: Semaphore::new(PARALLEL_UPLOAD_COUNT),
+            permits: Semaphore::new(PARALLEL_UPLOAD_BYTES),
             store_error: Mutex::default(),
+            check_instant: Mutex::default(),
         })
     }
 
-    async fn upload_entries(self: Arc<Self>, request: UploadSegment) -> Result<UploadOutcome> {
+    /// With `start_time`, the segment is a `SegmentKind::Resume`.
+    pub async fn upload_segment(
+        self: Arc<Self>,
+        request: UploadSegment,
+        start_time: Option<Duration>,
+    ) -> Result<UploadOutcome> {
+        let runtime = self.server.runtime.clone();
+        (runtime.spawn_task_on(Executor::Bulk, self.upload_entries(request, start_time))).await
+    }
+
+    async fn upload_entries(
+        self: Arc<Self>,
+        request: UploadSegment,
+        start_time: Option<Duration>,
+    ) -> Result<UploadOutcome> {
         let (server, Tagged(cursor)) = (&self.server, request.cursor);
         let replica = wait_for_current_replica(server, request.key).await?;
         let group = replica.get_group().clone();
@@ -113,24 +157,36 @@ impl Uploader {
         if group.get_progress().purged_index > cursor.log_index {
             return Ok(UploadOutcome::EntryMissing);
         }
-        let entry_bytes = group.get_entry_bytes(cursor.log_index + 1);
-        let permit_count = (entry_bytes.div_ceil(SEGMENT_BYTES)).clamp(1, PARALLEL_UPLOAD_COUNT);
+        let last_index = start_time.map_or(request.last_index, |_| cursor.log_index);
+        let (indexes, mut byte_count) = (cursor.log_index + 1..=last_index, 0);
+        for entry_bytes in indexes.clone().map(|index| group.get_entry_bytes(index)) {
+            if byte_count > 0 && byte_count + entry_bytes > SEGMENT_BYTES {
+                break;
+            }
+            byte_count += entry_bytes;
+        }
+        let permit_count = byte_count.clamp(MIN_UPLOAD_BYTES, PARALLEL_UPLOAD_BYTES);
         let _permits = self.permits.acquire_many(permit_count as u32).await;
         if let Some(error) = self.store_error.lock().clone() {
             return Ok(UploadOutcome::StoreFailed(error));
         }
-        let indexes = cursor.log_index + 1..=request.last_index;
         let (mut commands, log_index) =
             match group.read_applied_commands(indexes, SEGMENT_BYTES).await {
                 Err(WalError::MissingEntry { .. }) => return Ok(UploadOutcome::EntryMissing),
                 result => result.map_err(|error| Error::Internal(error.to_string()))?,
             };
-        let kind = select_commands(&mut commands);
+        let kind = match start_time {
+            Some(start_time) => SegmentKind::Resume {
+                start_time,
+                upload_time: request.end_time,
+            },
+            None => select_commands(&mut commands),
+        };
         let cutover = (cursor.cutover).filter(|cutover| cutover.log_index == log_index);
         let key = SegmentKey {
             archive_id: cursor.archive_id,
             chain_id: cursor.chain_id,
-            end_time: match log_index >= request.last_index {
+            end_time: match start_time.is_none() && log_index >= last_index {
                 true => request.end_time.max(cursor.end_time),
                 false => cursor.end_time,
             },
@@ -147,7 +203,11 @@ impl Uploader {
         };
         server.runtime.pass_failpoint(failpoint).await;
         let max_duration = MIN_UPLOAD_TIMEOUT + UPLOAD_TIME_PER_MIB * (content.len() >> 20) as u32;
-        let write = (server.repository.require_store()?).write_segment(key, content);
+        let store = server.repository.require_store()?;
+        let write = async {
+            self.require_shared_store(store, request.key).await?;
+            store.write_segment(key, content).await
+        };
         let result = timeout(max_duration, write).await.unwrap_or_else(|_| {
             Err(Error::Unavailable(format!(
                 "The backup store did not accept a segment within {max_duration:?}"
@@ -167,6 +227,27 @@ impl Uploader {
             end_time: key.end_time,
             ..cursor
         })))
+    }
+
+    /// Fails if the store is empty although the schedule has a backup, because no restore would find the segment.
+    async fn require_shared_store(&self, store: &BackupStore, key: GlobalShardId) -> Result<()> {
+        let cluster = &self.server.cluster;
+        let has_backup = (cluster.load_map().find_backup_schedule(key.collection_id))
+            .is_some_and(|schedule| schedule.record.is_some());
+        if !has_backup
+            || (self.check_instant.lock())
+                .is_some_and(|instant| instant.elapsed() < STORE_CHECK_INTERVAL)
+        {
+            return Ok(());
+        }
+        if !store.has_complete_backup().await? {
+            return Err(Error::Unavailable(format!(
+                "Peer {} finds no backup in its backup store. Check that the store is mounted",
+                cluster.get_node_id()
+            )));
+        }
+        *self.check_instant.lock() = Some(Instant::now());
+        Ok(())
     }
 
     /// Does nothing while this node cannot reach the store.

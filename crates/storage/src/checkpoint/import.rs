@@ -271,7 +271,7 @@ fn estimate_payload_memory(record: &Bytes) -> usize {
     3 * record.len() + PARSED_VALUE_BYTES * value_count
 }
 
-fn validate_payload(record: Bytes) -> io::Result<()> {
+pub(super) fn validate_payload(record: Bytes) -> io::Result<()> {
     check_invariant(
         Payload::from_stored_bytes(record).is_valid(),
         "payloads that are JSON objects without a reserved key",
@@ -279,7 +279,7 @@ fn validate_payload(record: Bytes) -> io::Result<()> {
 }
 
 /// The loader has checked the length of `record`.
-fn validate_vector(record: &[u8], params: VectorParams) -> io::Result<()> {
+pub(super) fn validate_vector(record: &[u8], params: VectorParams) -> io::Result<()> {
     let words = params.datatype.decode_components(record);
     let components = match params.sparse {
         None => Some(&words[..]),

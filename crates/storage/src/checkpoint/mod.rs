@@ -4,6 +4,7 @@ mod ancestry;
 mod field_file;
 mod import;
 mod import_memory;
+mod import_writes;
 mod index_check;
 mod loader;
 mod manifest;

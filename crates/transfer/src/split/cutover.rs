@@ -43,11 +43,12 @@ pub(crate) async fn complete_cutover(context: &Context, replica: &ShardReplica) 
         drop(statuses.wait_for(|status| status.is_leader).await);
         if let Some(cutover) = find_missing_cutover(&map) {
             context.runtime.pass_failpoint("split.cutover").await;
-            let command = ShardCommand::Split(Tagged(cutover)).to_stamped_bytes(
-                &context.runtime,
-                &map,
-                collection_id,
-            );
+            let clock = context.cluster.get_clock();
+            let Ok(time) = clock.read_stamp_time(&map, collection_id).await else {
+                continue;
+            };
+            let command =
+                ShardCommand::Split(Tagged(cutover)).to_stamped_bytes(time, &map, collection_id);
             if group.propose_command(None, command).await.is_err() {
                 backoff.wait_for_retry().await;
             }

@@ -8,7 +8,7 @@ use liveshard_shard_map::{Replica, SplitCommand, SplitStage};
 use tokio::time::{Instant, sleep};
 
 use super::reports::{ChildPhase, ChildReports, collect_reports, get_phase, list_children};
-use crate::context::Context;
+use crate::{archive_wait::find_unarchived_parents, context::Context};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the switch waits for the last replicas, once each child has a majority.
@@ -17,6 +17,8 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RETIREMENT_DELAY: Duration = Duration::from_secs(10);
 /// How long the retirement waits for the last replicas, which otherwise copy the files of their peers.
 const MAX_RETIREMENT_DELAY: Duration = Duration::from_secs(60);
+/// How long the retirement waits for the backup store. The parents keep their memory and their files meanwhile.
+const MAX_ARCHIVE_DELAY: Duration = Duration::from_hours(24);
 
 pub(crate) async fn drive_splits(context: Arc<Context>) {
     let mut tasks = BTreeMap::new();
@@ -39,6 +41,8 @@ pub(crate) async fn drive_splits(context: Arc<Context>) {
 async fn drive_split(context: Arc<Context>, id: SplitId) {
     // The stage in which each child has had a majority that is ready for the next one, and since when.
     let mut majority_start: Option<(SplitStage, Instant)> = None;
+    // When the parents last had leaders and unarchived entries.
+    let mut archiving_time = Instant::now();
     loop {
         let map = context.cluster.load_map();
         let Some(split) = map.splits.get(&id) else {
@@ -94,7 +98,18 @@ async fn drive_split(context: Arc<Context>, id: SplitId) {
                 true => min_delay,
                 false => max_delay,
             };
-            if start_time.elapsed() >= delay {
+            let duration = start_time.elapsed();
+            let reports = find_unarchived_parents(&context, &map, split).await;
+            if (reports.iter())
+                .any(|reports| reports.has_leaders(&map.collections[&split.parent_id]))
+            {
+                archiving_time = Instant::now();
+            }
+            // A parent that has lost its majority archives nothing, whereas its children may have moved.
+            let waits_for_archive = reports.is_some()
+                && duration < MAX_ARCHIVE_DELAY
+                && duration.min(archiving_time.elapsed()) < MAX_RETIREMENT_DELAY;
+            if duration >= delay && !waits_for_archive {
                 context.runtime.pass_failpoint(failpoint).await;
                 let result = context.cluster.submit_command(command.into()).await;
                 tracing::info!(split_id = id.0, stage = ?split.stage, ?result, "requested the next stage of the split");

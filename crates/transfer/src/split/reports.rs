@@ -13,7 +13,7 @@ use liveshard_shard_map::{Replica, ShardMap, Split, SplitStage};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
-use crate::{context::Context, peer::call_peer};
+use crate::{archive_wait::find_unarchived_parents, context::Context, peer::call_peer};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -167,6 +167,8 @@ pub(crate) async fn describe_split(
         None => 0.0,
     };
     let (parent, replica_count) = (&map.collections[&split.parent_id], replicas().count());
+    let archive_problem = (find_unarchived_parents(context, map, split).await)
+        .map(|_| "the last segments of the old shards in the backup store".to_owned());
     SplitOverview {
         split_id: split.id,
         collection_name: parent.name.clone(),
@@ -176,7 +178,10 @@ pub(crate) async fn describe_split(
         replica_count,
         ready_replica_count: replica_count - pending_replicas.len(),
         prepared_fraction: replicas().map(compute_progress).sum::<f64>() / replica_count as f64,
-        waits_for: map.find_split_blocker(split).or(problem),
+        waits_for: map
+            .find_split_blocker(split)
+            .or(problem)
+            .or(archive_problem),
         cancellation_reason: None,
     }
 }

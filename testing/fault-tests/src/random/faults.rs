@@ -147,7 +147,7 @@ impl Run {
                 self.sleep_fault_duration().await;
                 machine.resume_process();
             }
-            // A restore to a time is only as exact as the clocks.
+            // A restore to a time is only as exact as the majority of the clocks.
             Fault::ClockJump if self.scenario.restores_to_time => {}
             Fault::ClockJump => {
                 machine.set_clock_offset_ms(simulation.generate_in_range(-3_600_000..3_600_000))

@@ -187,5 +187,6 @@ fn get_source() -> ArchiveSource {
     ArchiveSource {
         collection_name: COLLECTION_NAME.into(),
         cluster_id: None,
+        backup_name: None,
     }
 }

@@ -116,21 +116,31 @@ fn split_causes_a_backup_in_the_same_window() {
 }
 
 #[test]
-fn outage_of_the_store_during_a_cutover_is_a_reported_gap() {
+fn outage_of_the_store_during_a_cutover_leaves_no_gap() {
     run_simulation(3, async |simulation| {
         let fixture = start_scheduled(&simulation, 3).await;
         let stores = fixture.connect_all_hosts().await;
         let first_state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
         sleep(ARCHIVE_DELAY).await;
         (stores.iter()).for_each(|store| store.set_fault(Fault::RefusedWrite, ""));
-        let mut lost_states = Vec::new();
-        fixture.write_during_split(4, &mut lost_states).await;
-        fixture.cluster.wait_for_convergence().await;
-        assert!(fixture.describe_schedule().await.needs_backup);
+        let mut states = Vec::new();
+        fixture.write_during_split(4, &mut states).await;
+        sleep(Duration::from_secs(300)).await;
+        let split =
+            (fixture.cluster).retry_request(|node| async move { node.find_split(SOURCE).await });
+        assert!(
+            split
+                .await
+                .unwrap()
+                .waits_for
+                .unwrap()
+                .contains("backup store")
+        );
         stores.iter().for_each(|store| store.clear_fault());
-        fixture.wait_for_windows(2).await;
-        for state in &lost_states {
-            fixture.assert_gap(state.time).await;
+        fixture.cluster.wait_for_convergence().await;
+        fixture.wait_for_windows(1).await;
+        for state in &states {
+            fixture.check_restored_points(state).await;
         }
         fixture.check_restore(&first_state).await;
         fixture.check_restore(&fixture.save_state().await).await;

@@ -42,6 +42,7 @@ pub enum Fault {
     InterruptedRead(usize),
     /// Reads of the content wait for this duration.
     SlowRead(Duration),
+    SlowWrite(Duration),
 }
 
 #[derive(Debug)]
@@ -49,6 +50,7 @@ pub struct FaultyStore {
     objects: Arc<InMemory>,
     fault: Mutex<Option<(Fault, Path)>>,
     read_paths: Mutex<Vec<Path>>,
+    misses_idle_segment: Arc<Mutex<bool>>,
 }
 
 impl FaultyStore {
@@ -58,6 +60,7 @@ impl FaultyStore {
             objects: fixture.objects.clone(),
             fault: Mutex::default(),
             read_paths: Mutex::default(),
+            misses_idle_segment: Arc::default(),
         });
         host.update_options(|options| {
             options.backup.store = Some(BackupStore::new(store.clone(), STORE_URL))
@@ -70,6 +73,11 @@ impl FaultyStore {
     /// Applies `fault` to the objects at or below `prefix`.
     pub fn set_fault(&self, fault: Fault, prefix: &str) {
         *self.fault.lock() = Some((fault, prefix.into()));
+    }
+
+    /// The next listing of an idle segment omits it, as that of a directory can while it is replaced.
+    pub fn miss_next_idle_segment(&self) {
+        *self.misses_idle_segment.lock() = true;
     }
 
     pub fn clear_fault(&self) {
@@ -121,6 +129,12 @@ impl ObjectStore for FaultyStore {
         while self.inject_fault(Fault::HungWrite, path).is_err() {
             sleep(Duration::from_secs(1)).await;
         }
+        let fault = self.fault.lock().clone();
+        if let Some((Fault::SlowWrite(duration), prefix)) = fault
+            && path.prefix_matches(&prefix)
+        {
+            sleep(duration).await;
+        }
         let result = self.objects.put_opts(path, payload, options).await;
         self.inject_fault(Fault::LostWriteResponse, path)
             .and(result)
@@ -170,7 +184,13 @@ impl ObjectStore for FaultyStore {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let omitted_prefix = self.find_prefix(Fault::IncompleteListing);
+        let misses_idle_segment = self.misses_idle_segment.clone();
         let is_listed = move |object: &ObjectMeta| {
+            if object.location.extension() == Some("idle")
+                && std::mem::take(&mut *misses_idle_segment.lock())
+            {
+                return ready(false);
+            }
             ready(
                 (omitted_prefix.as_ref())
                     .is_none_or(|prefix| !object.location.prefix_matches(prefix)),

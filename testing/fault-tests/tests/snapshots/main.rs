@@ -1,6 +1,9 @@
 //! Snapshots, backups and restores of simulated clusters.
 
+mod archive_clocks;
 mod archive_faults;
+mod archive_histories;
+mod archive_losses;
 mod archived_splits;
 mod backups;
 mod disk_space;

@@ -35,6 +35,7 @@ pub fn get_source() -> ArchiveSource {
     ArchiveSource {
         collection_name: SOURCE.into(),
         cluster_id: None,
+        backup_name: None,
     }
 }
 
@@ -50,13 +51,30 @@ pub async fn start_scheduled(simulation: &Simulation, host_count: usize) -> Fixt
     fixture
 }
 
-pub async fn restore_to_time(host: &Host, time: Option<Duration>) -> Result<TimeRestoreInfo> {
-    let request = TimeRestore {
+pub fn create_time_restore(time: Option<Duration>) -> TimeRestore {
+    TimeRestore {
         source: get_source(),
         target_name: TARGET.into(),
         time,
         is_dry_run: false,
-    };
+    }
+}
+
+pub async fn restore_to_time(host: &Host, time: Option<Duration>) -> Result<TimeRestoreInfo> {
+    run_time_restore(host, create_time_restore(time)).await
+}
+
+pub async fn restore_from_backup(
+    host: &Host,
+    backup_name: String,
+    time: Option<Duration>,
+) -> Result<TimeRestoreInfo> {
+    let mut request = create_time_restore(time);
+    request.source.backup_name = Some(backup_name);
+    run_time_restore(host, request).await
+}
+
+pub async fn run_time_restore(host: &Host, request: TimeRestore) -> Result<TimeRestoreInfo> {
     host.run_request(async |node| {
         node.restore_to_time(request, RestoreOptions::default())
             .await

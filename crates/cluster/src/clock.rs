@@ -1,0 +1,365 @@
+//! The cluster's time: the median of the wall clocks of this node and of up to four peers. It dates
+//! everything in the backup store. See `journal/decisions/cluster-clock.md`.
+//!
+//! Each clock is held as its offset from this node's monotonic clock, so a jump of one wall clock
+//! changes no other sample.
+
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use liveshard_model::{ClusterVersion, CollectionId, Error, NodeId, Result};
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::ShardMap;
+use liveshard_transport::{Rpc, TrafficClass};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+use crate::{Cluster, Membership};
+
+const MAX_PEER_COUNT: usize = 4;
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A read starts a round in the background if the last one is this old.
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// A read waits for a round if the last one is this old.
+const MAX_ROUND_AGE: Duration = Duration::from_secs(60);
+/// Outlasts the reconnection of a restarted node.
+const FIRST_ROUND_BACKOFF: Backoff = Backoff::for_foreground().with_timeout(Duration::from_secs(5));
+/// The resolution of a reading.
+const MAX_READING_ERROR: Duration = Duration::from_millis(1);
+/// Two monotonic clocks diverge by at most the elapsed time divided by this.
+const DRIFT_DIVISOR: u32 = 5000;
+/// Two offsets within this difference agree.
+const MAX_AGREEMENT_ERROR: Duration = Duration::from_millis(100);
+/// A larger change of an offset is a jump.
+const MAX_STEP: Duration = Duration::from_secs(5);
+
+/// A wall-clock time minus the time since `ClusterClock::start_instant`, in nanoseconds.
+type Offset = i128;
+
+fn to_offset(duration: Duration) -> Offset {
+    duration.as_nanos() as Offset
+}
+
+fn compute_difference(first: Offset, second: Offset) -> Duration {
+    Duration::from_nanos(first.abs_diff(second).try_into().unwrap_or(u64::MAX))
+}
+
+/// Since cluster version 5.
+#[derive(Serialize, Deserialize)]
+struct ReadClock;
+
+#[derive(Serialize, Deserialize)]
+struct ClockReading {
+    unix_time: Duration,
+    /// The time since `Sample::stable_instant`.
+    stable_duration: Duration,
+}
+
+impl Rpc for ReadClock {
+    const NAME: &'static str = "cluster.read_clock";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = ClockReading;
+}
+
+/// The range that contained the offset of one wall clock at `instant`.
+#[derive(Clone, Copy)]
+struct Sample {
+    min_offset: Offset,
+    max_offset: Offset,
+    instant: Instant,
+    /// When the clock's process started, or the clock last jumped or differed from the median.
+    stable_instant: Option<Instant>,
+}
+
+impl Sample {
+    fn extrapolate_to(self, instant: Instant) -> Self {
+        let drift = to_offset((instant - self.instant) / DRIFT_DIVISOR);
+        Self {
+            min_offset: self.min_offset - drift,
+            max_offset: self.max_offset + drift,
+            instant,
+            ..self
+        }
+    }
+
+    /// Keeps the precision of an earlier, faster call, unless the clock has changed since.
+    fn narrow_with(self, previous: Self) -> Self {
+        let previous = previous.extrapolate_to(self.instant);
+        let narrowed = Self {
+            min_offset: self.min_offset.max(previous.min_offset),
+            max_offset: self.max_offset.min(previous.max_offset),
+            ..self
+        };
+        match narrowed.min_offset <= narrowed.max_offset {
+            true => narrowed,
+            false => self,
+        }
+    }
+
+    fn agrees_with(self, offset: Offset) -> bool {
+        compute_difference(offset.clamp(self.min_offset, self.max_offset), offset)
+            <= MAX_AGREEMENT_ERROR
+    }
+}
+
+/// Returns `local_offset` if the median of `samples` can be equal to it. Of an even number of clocks,
+/// the one that has been stable for the shortest time has no vote.
+fn compute_median_offset(local_offset: Offset, samples: &mut Vec<Sample>) -> Offset {
+    samples.sort_by_key(|sample| sample.stable_instant);
+    samples.truncate((samples.len() - 1) | 1);
+    let [min_offset, max_offset] = [
+        Vec::from_iter(samples.iter().map(|sample| sample.min_offset)),
+        Vec::from_iter(samples.iter().map(|sample| sample.max_offset)),
+    ]
+    .map(|mut offsets| *offsets.select_nth_unstable(samples.len() / 2).1);
+    match (min_offset..=max_offset).contains(&local_offset) {
+        true => local_offset,
+        false => min_offset.midpoint(max_offset),
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// That of a peer that does not answer still outvotes a later jump of the local clock.
+    peer_samples: BTreeMap<NodeId, Sample>,
+    local_sample: Option<Sample>,
+    /// The start of the last round, and the local offset at that time.
+    last_round: Option<(Instant, Offset)>,
+    /// The last reading of the cluster's time.
+    last_median: Option<(Instant, Offset)>,
+    /// When the cluster's time last jumped.
+    jump_instant: Option<Instant>,
+    is_outvoted: bool,
+}
+
+/// One per node. It sends messages only while it is being read.
+pub struct ClusterClock {
+    membership: Arc<Membership>,
+    start_instant: Instant,
+    state: Mutex<State>,
+    round_permit: Arc<Semaphore>,
+}
+
+/// A reading of the cluster's time.
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterTime {
+    pub unix_time: Duration,
+    /// The time since this node's start.
+    pub uptime: Duration,
+    /// The time since the cluster's time last jumped, if this node has observed that.
+    jump_age: Option<Duration>,
+}
+
+impl ClusterTime {
+    /// Whether the cluster's time has jumped since it was `earlier_time`.
+    pub fn has_jumped_since(self, earlier_time: Duration) -> bool {
+        self.jump_age.is_some_and(|age| {
+            earlier_time + age + MAX_AGREEMENT_ERROR < self.unix_time
+                || earlier_time > self.unix_time + MAX_STEP
+        })
+    }
+}
+
+impl Cluster {
+    pub fn get_clock(&self) -> &Arc<ClusterClock> {
+        &self.clock
+    }
+}
+
+impl ClusterClock {
+    pub(crate) fn start(membership: &Arc<Membership>) -> Arc<Self> {
+        let clock = Arc::new(Self {
+            membership: membership.clone(),
+            start_instant: Instant::now(),
+            state: Mutex::default(),
+            round_permit: Arc::new(Semaphore::new(1)),
+        });
+        clock.sample_local_clock();
+        let server = clock.clone();
+        membership.transport.register_handler(move |_, ReadClock| {
+            let sample = server.sample_local_clock();
+            ready(ClockReading {
+                unix_time: server.to_unix_time(sample.min_offset, sample.instant),
+                stable_duration: sample.instant - sample.stable_instant.unwrap_or(sample.instant),
+            })
+        });
+        clock
+    }
+
+    /// Waits for the peers after this node's start, a long idle period or a jump of its clock. Fails with
+    /// `Error::Unavailable` if it has never reached one. Below cluster version 5, it reads only the local clock.
+    pub async fn read_time(self: &Arc<Self>) -> Result<ClusterTime> {
+        let mut backoff = FIRST_ROUND_BACKOFF;
+        loop {
+            let local_sample = self.sample_local_clock();
+            let round_age = self.find_round_age(local_sample);
+            if self.membership.runtime.get_cluster_version() < ClusterVersion::V5 {
+                return Ok(self.compute_time(local_sample));
+            }
+            if round_age.is_some_and(|age| age < MAX_ROUND_AGE) {
+                if round_age >= Some(ROUND_INTERVAL)
+                    && let Ok(permit) = self.round_permit.clone().try_acquire_owned()
+                {
+                    let clock = self.clone();
+                    let round = async move { (clock.run_round(false).await, permit) };
+                    self.membership.runtime.spawn_task(round).detach();
+                }
+                return Ok(self.compute_time(local_sample));
+            }
+            let permit = self.round_permit.acquire().await;
+            let has_samples = (self.find_round_age(self.sample_local_clock()))
+                .is_some_and(|age| age < MAX_ROUND_AGE)
+                || !backoff.is_expired() && self.run_round(true).await;
+            drop(permit);
+            if !has_samples {
+                if backoff.is_expired() {
+                    return Err(Error::Unavailable(format!(
+                        "Peer {} cannot compare its clock with that of any other peer",
+                        self.membership.node_id
+                    )));
+                }
+                backoff.wait_for_retry().await;
+            }
+        }
+    }
+
+    /// Returns the time for a command of the collection, if that has a backup schedule in `map`.
+    pub async fn read_stamp_time(
+        self: &Arc<Self>,
+        map: &ShardMap,
+        collection_id: CollectionId,
+    ) -> Result<Option<Duration>> {
+        Ok(match map.find_backup_schedule(collection_id) {
+            Some(_) => Some(self.read_time().await?.unix_time),
+            None => None,
+        })
+    }
+
+    /// Returns `None` if the local clock has changed since the last round. A suspended machine shows
+    /// the same change, and then all its samples are wrong.
+    fn find_round_age(&self, local_sample: Sample) -> Option<Duration> {
+        let (instant, offset) = self.state.lock().last_round?;
+        (local_sample.agrees_with(offset)).then(|| local_sample.instant - instant)
+    }
+
+    fn sample_local_clock(&self) -> Sample {
+        let mut state = self.state.lock();
+        let (instant, unix_time) = loop {
+            let (instant, unix_time) = (Instant::now(), self.membership.runtime.get_unix_time());
+            // The thread may have been preempted between the readings.
+            if instant.elapsed() <= MAX_READING_ERROR {
+                break (instant, unix_time);
+            }
+        };
+        let offset = to_offset(unix_time) - to_offset(instant - self.start_instant);
+        let previous = (state.local_sample)
+            .filter(|previous| compute_difference(previous.min_offset, offset) <= MAX_STEP);
+        *state.local_sample.insert(Sample {
+            min_offset: offset,
+            max_offset: offset,
+            instant,
+            stable_instant: previous.map_or(Some(instant), |previous| previous.stable_instant),
+        })
+    }
+
+    fn to_unix_time(&self, offset: Offset, instant: Instant) -> Duration {
+        let nanos = (offset + to_offset(instant - self.start_instant)).max(0);
+        Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX))
+    }
+
+    fn compute_time(&self, local_sample: Sample) -> ClusterTime {
+        let (mut state, instant) = (self.state.lock(), local_sample.instant);
+        let peer_samples = (state.peer_samples.values()).map(|peer| peer.extrapolate_to(instant));
+        let mut samples = Vec::from_iter(std::iter::once(local_sample).chain(peer_samples));
+        let offset = compute_median_offset(local_sample.min_offset, &mut samples);
+        // If a clock has been stable at the new offset, this node's monotonic clock has stood still.
+        if let Some((previous_instant, previous_offset)) =
+            state.last_median.replace((instant, offset))
+            && compute_difference(previous_offset, offset) > MAX_STEP
+            && !(samples.iter()).any(|sample| {
+                sample.agrees_with(offset) && sample.stable_instant < Some(previous_instant)
+            })
+        {
+            state.jump_instant = Some(instant);
+        }
+        let error = compute_difference(local_sample.min_offset, offset);
+        let was_outvoted = std::mem::replace(&mut state.is_outvoted, error > MAX_STEP);
+        if state.is_outvoted {
+            (state.local_sample.iter_mut())
+                .for_each(|sample| sample.stable_instant = Some(instant));
+            if !was_outvoted {
+                tracing::warn!(
+                    ?error,
+                    "the clock of this node differs from those of its peers"
+                );
+            }
+        }
+        ClusterTime {
+            unix_time: self.to_unix_time(offset, instant),
+            uptime: instant - self.start_instant,
+            jump_age: state
+                .jump_instant
+                .map(|jump_instant| instant - jump_instant),
+        }
+    }
+
+    /// Returns false if this node has no sample of a peer, although it needs one. With `is_awaited`,
+    /// it ends once a majority agrees with the local clock.
+    async fn run_round(&self, is_awaited: bool) -> bool {
+        let (membership, local_sample) = (&self.membership, self.sample_local_clock());
+        let map = membership.load_map();
+        let peer_ids = (map.nodes.keys().copied()).filter(|&id| {
+            id != membership.node_id && !membership.transport.get_peer_status(id).is_down
+        });
+        let calls = peer_ids.take(MAX_PEER_COUNT).map(|id| self.sample_peer(id));
+        let (mut calls, mut samples) = (FuturesUnordered::from_iter(calls), BTreeMap::new());
+        let (peer_count, mut agreeing_count) = (calls.len(), 0);
+        while let Some(response) = calls.next().await {
+            samples.extend(response);
+            agreeing_count += response
+                .is_some_and(|(_, peer)| peer.agrees_with(local_sample.min_offset))
+                as usize;
+            if is_awaited && agreeing_count >= peer_count.div_ceil(2) {
+                break;
+            }
+        }
+        let is_alone = peer_count == 0 && membership.has_node_majority();
+        let mut state = self.state.lock();
+        let keeps_missing_peers = samples.len() < 2;
+        for (id, previous) in std::mem::take(&mut state.peer_samples) {
+            match samples.get_mut(&id) {
+                Some(sample) => *sample = sample.narrow_with(previous),
+                None if keeps_missing_peers && map.nodes.contains_key(&id) => {
+                    samples.insert(id, previous);
+                }
+                None => {}
+            }
+        }
+        let has_samples = is_alone || !samples.is_empty();
+        state.peer_samples = samples;
+        state.last_round = has_samples.then_some((local_sample.instant, local_sample.min_offset));
+        has_samples
+    }
+
+    async fn sample_peer(&self, node_id: NodeId) -> Option<(NodeId, Sample)> {
+        let send_instant = Instant::now();
+        let call = self.membership.transport.call(node_id, &ReadClock);
+        let reading = timeout(CALL_TIMEOUT, call).await.ok()?.ok()?;
+        let (instant, error) = (Instant::now(), to_offset(MAX_READING_ERROR));
+        let compute_offset = |instant: Instant| {
+            to_offset(reading.unix_time) - to_offset(instant - self.start_instant)
+        };
+        let sample = Sample {
+            min_offset: compute_offset(instant) - error,
+            max_offset: compute_offset(send_instant) + error,
+            instant,
+            // `None` precedes the start of this machine.
+            stable_instant: instant.checked_sub(reading.stable_duration),
+        };
+        Some((node_id, sample))
+    }
+}

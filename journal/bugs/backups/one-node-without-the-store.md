@@ -1,0 +1,15 @@
+# One node without the store stopped all scheduled backups
+
+**Found by** an independent, model-run test. While S3 refused the first or the second of three nodes, no backup completed. A node with an
+unmounted store directory would also have archived into its local disk.
+
+**Cause.** The first reachable node ran every pass, and an error of the store never counted as a failure of a holder. An empty directory is
+a valid store.
+
+**Fix.** That node probes the store first, and otherwise has up to three others run the pass. A holder's store error starts the backup again
+on other replicas if the coordinator reaches the store. A node uploads no segment to a store without backups while the schedule has one.
+
+**Cost.** One write and one listing per pass, and one listing per node and minute. A directory that is unmounted between two checks causes a
+gap.
+
+**Tests.** `one_node_without_the_store_stops_neither_backups_nor_the_archive`.

@@ -1,0 +1,43 @@
+# The histories of an archive
+
+## Problem
+
+A cluster that starts from copied or older disks has the ids and cursors of its source, and appends to the same chains. Independent, model-run tests got the
+copy's writes from restores in the original, lost the original's backups to the copy's retention, and got the state of a disk image for the time of a later loss.
+
+No node can tell whether it is the original. A copy that starts while the original is stopped is exactly a return to disk images.
+
+## Options
+
+Only the chosen option was built. The others were rejected by reasoning.
+
+| Option | Result |
+| --- | --- |
+| A new archive id after each restart | Every restart of a single node would be a gap and a backup, which takes hours at size. |
+| A new archive id for the history that finds a foreign successor of its cursor | The listing can precede the other's upload, so readers must handle forks anyway. The original may be the one that finds it, and then loses the cursors that identify its earlier times. Both keep one cluster id and name, so the store alone is as ambiguous as before. |
+| A lease or conditional write in the store | It stops the history that starts second, which may be the original, and needs an expiry by a clock. |
+| Keep the forks, and let one reader decide what each covers | Chosen. |
+
+## Design
+
+A successor is uploaded only after its predecessor was committed. So two siblings that both have successors belong to different histories, whereas the upload of a
+crashed leader stays a leaf. `Chain` divides the tree into branches by that rule, and `Coverage` combines the shards.
+
+Idle segments are deleted, so the tree alone does not show when a history began to run. A leader whose process started after its cursor's end time therefore first
+uploads an empty `resume` segment with that start. At a fork, the later history covers no earlier time. An original that stays idle has only a leaf, which counts as a history once
+it is 30 s later than its sibling's `resume`. For the same reason, a node expires nothing in its first minute.
+
+| Question | Answer |
+| --- | --- |
+| A restore with a running collection | The path to its cursors. It lists only the chains after the last backup. |
+| Any other restore | Refused from the fork of two histories that have overlapped by over 1 s, unless it names a backup. It lists the whole archive, because a later backup hides the fork before it. |
+| Which backup identifies a history | Each cluster takes one when it finds such a fork after its current backup. |
+| The expiry | Suspended until 7 days, or the retention, after the other history's last segment. Deleting only one's own backups was rejected: a backup on an ended chain has no owner that the store can show. |
+
+## What remains
+
+- Two histories share one archive, which grows until the copy stops using the store.
+- If the original is lost before it has found the fork, no backup identifies its history, and its times after the fork are refused.
+- A copy that runs alone for a minute, before the original has archived anything later, expires backups under its own retention.
+- A lost history of one segment per shard makes no gap. The writes that a restore then lacks are those of its last 8 s.
+- Below cluster version 5 there is no `resume` segment. A fork is then found only once both histories have archived a write.

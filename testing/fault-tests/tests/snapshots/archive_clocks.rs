@@ -1,0 +1,148 @@
+//! Restores to a time and the expiry of backups beside wrong clocks.
+
+use std::time::Duration;
+
+use liveshard_fault_tests::*;
+use liveshard_history::Write;
+use liveshard_model::*;
+use liveshard_simulator::run_simulation;
+use tokio::time::sleep;
+
+use crate::{backups::list_backups, fixture::*, time_restores::*};
+
+const HOUR_MS: i64 = 3_600_000;
+
+impl Fixture {
+    /// Writes `keys` through `host`.
+    async fn upsert_and_save(&self, host: &Host, keys: std::ops::Range<u64>, id: u64) -> State {
+        let request = create_write_request(&Vec::from_iter(keys), Write::Upsert(id));
+        let write = host.run_request(async |node| node.write_points(SOURCE, request).await);
+        write.await.unwrap();
+        let state = self.save_state().await;
+        // A wrong clock is replaced with an estimate, whose error is below a round trip.
+        sleep(Duration::from_millis(10)).await;
+        state
+    }
+}
+
+#[test]
+fn one_wrong_clock_changes_no_restore() {
+    let cases = [
+        (3, 0, HOUR_MS),
+        (3, 0, -90_000),
+        (3, 1, -HOUR_MS),
+        (3, 2, 2000),
+        (2, 0, HOUR_MS),
+    ];
+    for (seed, (host_count, index, offset_ms)) in (1..).zip(cases) {
+        run_simulation(seed, async |simulation| {
+            let fixture = start_scheduled(&simulation, host_count).await;
+            let host = fixture.cluster.get_host(index);
+            let mut states = vec![fixture.upsert_and_save(&host, 0..40, 1).await];
+            host.machine.set_clock_offset_ms(offset_ms);
+            for id in 2..=5 {
+                if id == 4 {
+                    host.restart_process();
+                    fixture.cluster.wait_for_convergence().await;
+                }
+                states.push(fixture.upsert_and_save(&host, id..id + 20, id).await);
+                sleep(ARCHIVE_DELAY * (id as u32 % 2)).await;
+            }
+            restore_to_time(&host, None).await.unwrap();
+            fixture.check_restored_state(&states[4]).await;
+            host.machine.set_clock_offset_ms(0);
+            states.push(fixture.upsert_and_save(&host, 0..40, 6).await);
+            for state in &states {
+                fixture.check_restore(state).await;
+            }
+            assert_eq!(fixture.list_windows().await.len(), 1);
+            assert_eq!(list_backups(&host).await.len(), 1);
+        });
+    }
+}
+
+#[test]
+fn jump_of_the_only_clock_expires_no_backup() {
+    for (seed, is_restarted) in [(1, false), (2, true)] {
+        run_simulation(seed, async |simulation| {
+            let fixture = Fixture::start(&simulation, 1, 100).await;
+            let host = fixture.cluster.get_host(0);
+            let policy = BackupPolicy {
+                interval: Duration::from_secs(30),
+                retention: Duration::from_hours(1),
+            };
+            set_schedule(&host, Some(policy)).await.unwrap();
+            let first_state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+            fixture.write_keys(0..40, Write::Upsert(2)).await;
+            sleep(Duration::from_secs(100)).await;
+            if is_restarted {
+                host.machine.kill_process();
+            }
+            host.machine.set_clock_offset_ms(365 * 24 * HOUR_MS);
+            if is_restarted {
+                host.restart_process();
+            }
+            sleep(Duration::from_secs(100)).await;
+            host.machine.set_clock_offset_ms(0);
+            sleep(2 * ARCHIVE_DELAY).await;
+            fixture.check_restore(&first_state).await;
+            fixture
+                .check_restore(&fixture.write_and_save(0..9, Write::Delete).await)
+                .await;
+        });
+    }
+}
+
+#[test]
+fn time_that_the_only_clock_has_repeated_is_refused() {
+    run_simulation(3, async |simulation| {
+        let fixture = start_scheduled(&simulation, 1).await;
+        let host = fixture.cluster.get_host(0);
+        fixture.write_keys(0..40, Write::Upsert(1)).await;
+        sleep(Duration::from_secs(20)).await;
+        let state = fixture.save_state().await;
+        fixture.write_keys(0..40, Write::Upsert(2)).await;
+        sleep(Duration::from_secs(80)).await;
+        host.machine.set_clock_offset_ms(-90_000);
+        sleep(Duration::from_secs(20)).await;
+        host.machine.set_clock_offset_ms(0);
+        sleep(2 * ARCHIVE_DELAY).await;
+        assert_invalid_input(
+            restore_to_time(&host, Some(state.time)).await,
+            "two histories",
+        );
+        let name = list_backups(&host).await.remove(0).name;
+        restore_from_backup(&host, name, Some(state.time))
+            .await
+            .unwrap();
+        fixture.check_restored_state(&state).await;
+    });
+}
+
+#[test]
+fn write_that_version_4_has_dated_in_the_future_fails_the_replay() {
+    run_simulation(4, async |simulation| {
+        let fixture = Fixture::start_with_version(&simulation, 5, 100, ClusterVersion::V4).await;
+        fixture.cluster.set_replication_factor(SOURCE, 1).await;
+        fixture.cluster.wait_for_convergence().await;
+        set_schedule(&fixture.cluster.get_host(0), Some(DAILY_POLICY))
+            .await
+            .unwrap();
+        let shards = fixture.cluster.get_collection(SOURCE).shards.clone();
+        let mut hosts = fixture.cluster.list_hosts().into_iter();
+        let host = hosts.rfind(|host| {
+            shards
+                .iter()
+                .all(|shard| host.find_replica(shard.key).is_none())
+        });
+        let host = host.unwrap();
+        host.machine.set_clock_offset_ms(HOUR_MS);
+        fixture.upsert_and_save(&host, 0..40, 1).await;
+        host.machine.set_clock_offset_ms(0);
+        let state = fixture.upsert_and_save(&host, 0..40, 2).await;
+        assert_error_contains(
+            restore_to_time(&host, Some(state.time)).await,
+            "a wrong clock",
+        );
+    });
+}
