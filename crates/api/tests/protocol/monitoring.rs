@@ -130,6 +130,7 @@ async fn event_of_a_deletion_has_the_time_of_its_start() {
     tokio::time::sleep(Duration::from_millis(100)).await;
     drop(failpoint_guard);
     response.await.unwrap().unwrap();
+    assert_eq!(sample_history(&harness, "write").await, [1, 0]);
     let events = harness.fetch_result("GET /cluster/events", "").await;
     let time = liveshard_model::parse_unix_time(events[0]["time"].as_str().unwrap());
     assert!(time.unwrap() < running_time);
