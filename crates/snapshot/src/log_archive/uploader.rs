@@ -167,6 +167,9 @@ impl Uploader {
         }
         let permit_count = byte_count.clamp(MIN_UPLOAD_BYTES, PARALLEL_UPLOAD_BYTES);
         let _permits = self.permits.acquire_many(permit_count as u32).await;
+        let buffer_bytes = 2 * byte_count as u64;
+        let _memory =
+            (server.runtime.get_memory_account()).borrow_bytes(buffer_bytes, buffer_bytes);
         if let Some(error) = self.store_error.lock().clone() {
             return Ok(UploadOutcome::StoreFailed(error));
         }
