@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from dev_cluster import NODE_COUNT, DevCluster, fetch_result, wait_until
@@ -88,6 +89,25 @@ def test_bulk_deletions_are_events_on_another_node(
         by_filter, by_ids = list_messages()
     assert by_filter.startswith(f'"delete all points {FILTER_SHAPE}" 2 times since 20')
     assert by_ids == '"delete 1000 points"'
+
+
+def test_event_of_deletions_has_the_start_of_the_first(
+    cluster: DevCluster, client: QdrantClient, name: str
+) -> None:
+    create_collection(client, name)
+    with cluster.connect_http(0) as http:
+        path, body = f"/collections/{name}/points/delete", {"filter": {}}
+        duration = timedelta(seconds=http.post(path, json=body).raise_for_status().json()["time"])
+        end_time = datetime.now(UTC)
+        http.post(path, json=body).raise_for_status()
+
+        def list_times() -> list[str]:
+            events = fetch_result(http, "/cluster/events")
+            pattern = f"{name}.* 2 times"
+            return [event["time"] for event in events if re.search(pattern, event["message"])]
+
+        wait_until(list_times)
+        assert datetime.fromisoformat(list_times()[0]) + duration <= end_time
 
 
 def test_history_counts_each_request_of_each_node_once(

@@ -9,4 +9,4 @@ turned the id 11400714819323198485 into 11400714819323200000, and printed `ok`.
 
 **Cost.** A recurring deletion stays at its first time in the list of events.
 
-**Tests.** `event_of_a_deletion_has_the_time_of_its_start` and `test_repair_of_a_bad_feed_keeps_large_integers`.
+**Tests.** `test_event_of_deletions_has_the_start_of_the_first` and `test_repair_of_a_bad_feed_keeps_large_integers`.

@@ -117,26 +117,6 @@ async fn disconnected_request_is_counted_as_cancelled() {
 }
 
 #[tokio::test]
-async fn event_of_a_deletion_has_the_time_of_its_start() {
-    let harness = Harness::new().await;
-    let failpoint_guard = harness.service.failpoint.write().await;
-    let request = harness.build_request("POST C/points/delete");
-    let request = request
-        .header("content-type", "application/json")
-        .body(r#"{"filter": {}}"#);
-    let response = tokio::spawn(request.send());
-    harness.service.call_started.notified().await;
-    let running_time = liveshard_api::get_unix_time() + Duration::from_millis(50);
-    tokio::time::sleep(Duration::from_millis(100)).await;
-    drop(failpoint_guard);
-    response.await.unwrap().unwrap();
-    assert_eq!(sample_history(&harness, "write").await, [1, 0]);
-    let events = harness.fetch_result("GET /cluster/events", "").await;
-    let time = liveshard_model::parse_unix_time(events[0]["time"].as_str().unwrap());
-    assert!(time.unwrap() < running_time);
-}
-
-#[tokio::test]
 async fn event_log_retains_the_newest_events() {
     let harness = Harness::new().await;
     for version in 1..=600 {
