@@ -8,7 +8,7 @@ use std::{
 };
 
 use liveshard_model::{
-    CollectionId, ContentHash, ProbeBudget, ProbeRound, SearchEffort, VectorName,
+    ClusterVersion, CollectionId, ContentHash, ProbeBudget, ProbeRound, SearchEffort, VectorName,
 };
 use liveshard_read::SampledQuery;
 use liveshard_routing::{CollectionResult, collect_reports, register_handler};
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use crate::{
     manager::CodebookManager,
-    pending_budgets::PendingBudgets,
+    pending_budgets::{OfferBudgets, publish_budgets},
     recall::{LIMIT, RecallProbe, collect_stored_queries, store_recall},
     schedule::WriteCounters,
     stored_filters::add_stored_filters,
@@ -92,15 +92,15 @@ pub(crate) struct Calibration {
     codebook_hash: Option<ContentHash>,
     next_check_time: Option<Instant>,
     next_calibration_time: Option<Instant>,
-    /// At the last calibration, unless queries have been sampled since.
+    /// At the previous check, and at the last calibration unless queries have been sampled since.
+    checked_counters: WriteCounters,
     calibrated_counters: Option<WriteCounters>,
     /// The latest sampled queries without a filter, and with one.
     queries: [VecDeque<SampledQuery>; 2],
     /// The first and the latest budget of stored vectors.
     stored_list_counts: Option<(u32, u32)>,
-    /// The result of a calibration until the next check. Only a write after that check publishes it, so
-    /// that a calibration which outlasts the last write changes no page.
-    new_budgets: Option<ProbeBudgets>,
+    /// Waits for the next write, so that the pages of an unchanged collection stay stable.
+    pending_budgets: Option<ProbeBudgets>,
 }
 
 impl Calibration {
@@ -119,10 +119,6 @@ impl Calibration {
             .is_some_and(|(first, latest)| latest >= MAX_BUDGET_GROWTH_FACTOR * first)
     }
 
-    pub fn has_new_budgets(&self) -> bool {
-        self.new_budgets.is_some()
-    }
-
     /// Calibrates if that is due, and publishes a new budget.
     pub async fn check_budgets(
         &mut self,
@@ -137,20 +133,24 @@ impl Calibration {
             self.reset_budgets();
         }
         let is_first = published.is_none_or(|old| old.codebook_hash != codebook_hash);
-        if let Some(budgets) =
-            self.find_due_budgets(manager, collection, vector_name, counters, is_first)
-        {
-            return publish_budgets(manager, collection, vector_name, budgets).await;
+        // Nodes of release 0.4.0 take no offers, so the trainer then publishes once it has seen a write.
+        let uses_offers = !is_first && manager.runtime.get_cluster_version() >= ClusterVersion::V5;
+        let is_written = std::mem::replace(&mut self.checked_counters, counters) != counters;
+        if self.pending_budgets.is_some() && !uses_offers && (is_written || is_first) {
+            return self
+                .publish_pending_budgets(manager, collection, vector_name)
+                .await;
         }
         let start_time = Instant::now();
         let is_reached = |time: Option<Instant>| time.is_none_or(|time| start_time >= time);
         // The first queries of each kind replace the budget of `UNSAMPLED_FACTORS` without waiting for the interval.
         let is_due = is_first || is_reached(self.next_calibration_time);
         let kind_count = self.count_sampled_kinds();
-        if !is_reached(self.next_check_time) || (kind_count == self.queries.len() && !is_due) {
+        if !is_reached(self.next_check_time) {
             return Ok(());
         }
-        if self.collect_queries(manager, collection, vector_name).await > 0
+        if (is_due || kind_count < self.queries.len())
+            && self.collect_queries(manager, collection, vector_name).await > 0
             && self.count_sampled_kinds() > 0
         {
             self.calibrated_counters = None;
@@ -177,37 +177,54 @@ impl Calibration {
         }
         // A failure may be due to overload, which an immediate retry would add to.
         self.next_check_time = Some(Instant::now() + CHECK_INTERVAL.max(start_time.elapsed()));
-        if is_first
-            && let Some(budgets) =
-                self.find_due_budgets(manager, collection, vector_name, counters, true)
-        {
-            result = publish_budgets(manager, collection, vector_name, budgets).await;
+        if is_first && result.is_ok() {
+            result = self
+                .publish_pending_budgets(manager, collection, vector_name)
+                .await;
+        } else if uses_offers {
+            self.offer_pending_budgets(manager, collection, vector_name)
+                .await;
         }
         result
     }
 
-    /// Makes `new_budgets` pending, and returns the pending ones if they are to be published now.
-    fn find_due_budgets(
+    async fn publish_pending_budgets(
         &mut self,
         manager: &CodebookManager,
         collection: &Collection,
         vector_name: &VectorName,
-        counters: WriteCounters,
-        is_first: bool,
-    ) -> Option<ProbeBudgets> {
-        let mut collections = manager.pending_budgets.lock();
-        let names = collections.entry(collection.id).or_default();
-        if let Some(budgets) = self.new_budgets.take() {
-            let counters = Some(counters);
-            names.insert(vector_name.clone(), PendingBudgets { budgets, counters });
+    ) -> CollectionResult<()> {
+        if let Some(budgets) = self.pending_budgets
+            && collection.probe_budgets.get(vector_name) != Some(&budgets)
+        {
+            publish_budgets(manager, collection, vector_name, budgets).await?;
         }
-        let pending = (names.get_mut(vector_name))
-            .filter(|pending| Some(pending.budgets.codebook_hash) == self.codebook_hash)?;
-        pending
-            .counters
-            .take_if(|previous| is_first || *previous != counters);
-        let is_published = collection.probe_budgets.get(vector_name) == Some(&pending.budgets);
-        (pending.counters.is_none() && !is_published).then_some(pending.budgets)
+        self.pending_budgets = None;
+        Ok(())
+    }
+
+    /// Offers `pending_budgets` to the coordinators of writes. Each check repeats that until they are
+    /// published, since nodes keep an offer only in memory and for one attempt.
+    async fn offer_pending_budgets(
+        &mut self,
+        manager: &CodebookManager,
+        collection: &Collection,
+        vector_name: &VectorName,
+    ) {
+        let published = collection.probe_budgets.get(vector_name).copied();
+        let Some((budgets, replaced_budgets)) = self.pending_budgets.zip(published) else {
+            return;
+        };
+        let offer = OfferBudgets {
+            collection_id: collection.id,
+            vector_name: vector_name.clone(),
+            replaced_budgets,
+            budgets,
+        };
+        // An offer of the published budgets withdraws the previous one.
+        offer.send_to_nodes(manager).await;
+        self.pending_budgets
+            .take_if(|_| budgets == replaced_budgets);
     }
 
     fn count_sampled_kinds(&self) -> usize {
@@ -248,7 +265,7 @@ impl Calibration {
         new_count
     }
 
-    /// Sets `new_budgets`, and stores the lowest recall of a kind of query at the budget in effect.
+    /// Sets `pending_budgets`, and stores the lowest recall of a kind of query at the budget in effect.
     /// Stored vectors stand in for a kind that has too few sampled queries. Unless `is_due`, stored vectors keep their budget.
     async fn calibrate_budgets(
         &mut self,
@@ -321,25 +338,13 @@ impl Calibration {
             lowest_recall = lowest_recall.min(recall);
         }
         store_recall(manager, collection, vector_name, lowest_recall);
-        self.new_budgets = Some(ProbeBudgets {
+        self.pending_budgets = Some(ProbeBudgets {
             codebook_hash: codebook.hash,
             trained_vector_count: codebook.trained_vector_count,
             list_counts,
         });
         Ok(())
     }
-}
-
-async fn publish_budgets(
-    manager: &CodebookManager,
-    collection: &Collection,
-    vector_name: &VectorName,
-    budgets: ProbeBudgets,
-) -> CollectionResult<()> {
-    let command = collection.build_budget_command(vector_name, Some(budgets));
-    manager.cluster.submit_command(command).await?;
-    tracing::info!(collection_id = %collection.id, ?vector_name, list_counts = ?budgets.list_counts, "published a probe budget");
-    Ok(())
 }
 
 /// Queries, and their results in a much deeper search.

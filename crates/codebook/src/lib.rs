@@ -18,7 +18,7 @@ mod training;
 
 pub use encoding::encode_points;
 pub use manager::{CodebookManager, CodebookOptions};
-pub use pending_budgets::has_due_budget;
+pub use pending_budgets::publish_offered_budgets;
 pub use recall::collect_estimated_recalls;
 pub use tasks::start_codebook_tasks;
 pub use training::requires_resized_codebook;

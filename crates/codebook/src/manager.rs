@@ -12,7 +12,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
 
-use crate::pending_budgets::PendingBudgets;
+use crate::pending_budgets::OfferBudgets;
 
 /// Without a budget, each node of a search converges by itself. With many of them, a budget therefore
 /// halves the scans of a smaller collection too. See `journal/decisions/compact-plans.md`.
@@ -52,8 +52,8 @@ pub struct CodebookManager {
     pub(crate) options: CodebookOptions,
     /// Has an entry only while this node is the collection's trainer.
     pub(crate) measured_recalls: Mutex<BTreeMap<CollectionId, Measurements>>,
-    /// Likewise.
-    pub(crate) pending_budgets: Mutex<BTreeMap<CollectionId, BTreeMap<VectorName, PendingBudgets>>>,
+    /// The latest offer of each trainer, until this node coordinates a write.
+    pub(crate) offered_budgets: Mutex<BTreeMap<(CollectionId, VectorName), OfferBudgets>>,
 }
 
 impl CodebookManager {
@@ -70,7 +70,7 @@ impl CodebookManager {
     ) -> Arc<Self> {
         Arc::new(Self {
             measured_recalls: Mutex::default(),
-            pending_budgets: Mutex::default(),
+            offered_budgets: Mutex::default(),
             runtime,
             transport,
             cluster,

@@ -1,95 +1,98 @@
-//! A calibrated budget changes results, so the trainer publishes it only after a write. Between that
-//! write and the publication, the collection is not green.
+//! A calibrated budget changes results, so it takes effect during a write. The trainer offers it to all
+//! nodes, and the coordinator of the next write publishes it before it responds.
+//! See `journal/bugs/search/late-budget-shifts-pages.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterVersion, CollectionId, VectorName};
-use liveshard_routing::{collect_reports, register_handler};
+use liveshard_model::{CollectionId, VectorName};
+use liveshard_routing::{CollectionResult, collect_reports, register_handler};
 use liveshard_shard_map::{Collection, ProbeBudgets};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::{manager::CodebookManager, schedule::WriteCounters, training::get_written_counts};
+use crate::manager::CodebookManager;
 
-#[derive(Clone, Copy)]
-pub(crate) struct PendingBudgets {
+/// The longest delay of a write, as while the metadata group has no leader. An offer delays one write
+/// per node.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Since cluster version 5.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct OfferBudgets {
+    pub collection_id: CollectionId,
+    pub vector_name: VectorName,
+    /// The offer is void once the collection has other budgets than these.
+    pub replaced_budgets: ProbeBudgets,
     pub budgets: ProbeBudgets,
-    /// Any other counters show a write. `None` once the trainer has seen one.
-    pub counters: Option<WriteCounters>,
 }
 
-/// Since cluster version 5. Asks the trainer for the budgets that it has published or will publish.
-#[derive(Serialize, Deserialize)]
-struct GetDueBudgets {
-    collection_id: CollectionId,
-    vector_counts: BTreeMap<VectorName, u64>,
+impl Rpc for OfferBudgets {
+    const NAME: &'static str = "node.offer_budgets";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = ();
 }
 
-impl Rpc for GetDueBudgets {
-    const NAME: &'static str = "node.get_due_budgets";
-    const CLASS: TrafficClass = TrafficClass::Query;
-    type Response = Vec<(VectorName, ProbeBudgets)>;
+impl OfferBudgets {
+    pub fn is_valid_for(&self, collection: &Collection) -> bool {
+        collection.probe_budgets.get(&self.vector_name) == Some(&self.replaced_budgets)
+            && self.budgets != self.replaced_budgets
+    }
+
+    pub async fn send_to_nodes(self, manager: &CodebookManager) {
+        let node_ids = manager.cluster.load_map().nodes.keys().copied().collect();
+        collect_reports(&manager.transport, node_ids, self).await;
+    }
 }
 
-pub(crate) fn register_budget_handler(manager: &Arc<CodebookManager>) {
-    register_handler(&manager.transport, manager, |manager, request| async move {
-        list_due_budgets(&manager, request)
-    });
+pub(crate) fn register_offer_handler(manager: &Arc<CodebookManager>) {
+    register_handler(
+        &manager.transport,
+        manager,
+        |manager, offer: OfferBudgets| async move {
+            let key = (offer.collection_id, offer.vector_name.clone());
+            manager.offered_budgets.lock().insert(key, offer);
+        },
+    );
 }
 
-fn list_due_budgets(
-    manager: &CodebookManager,
-    request: GetDueBudgets,
-) -> Vec<(VectorName, ProbeBudgets)> {
-    let collection = manager
-        .cluster
-        .load_map()
-        .collections
-        .get(&request.collection_id)
-        .cloned();
-    let Some(written_counts) =
-        collection.and_then(|collection| get_written_counts(manager, &collection))
-    else {
-        return Vec::new();
+/// Follows each successful write to the collection or alias `name`.
+pub async fn publish_offered_budgets(manager: &CodebookManager, name: &str) {
+    if manager.offered_budgets.lock().is_empty() {
+        return;
+    }
+    let Some(collection) = manager.cluster.load_map().resolve_name(name).cloned() else {
+        return;
     };
-    let pending_budgets = manager.pending_budgets.lock();
-    let find_due_budgets = |(vector_name, vector_count): (VectorName, u64)| {
-        let pending = pending_budgets
-            .get(&request.collection_id)?
-            .get(&vector_name)?;
-        let counters = WriteCounters {
-            vector_count,
-            written_count: written_counts.get(&vector_name).copied().unwrap_or(0),
-        };
-        (pending.counters != Some(counters)).then_some((vector_name, pending.budgets))
+    let offers = Vec::from_iter(
+        (manager.offered_budgets.lock()).extract_if(.., |key, _| key.0 == collection.id),
+    );
+    let publish_offers = async {
+        for (_, offer) in offers
+            .iter()
+            .filter(|(_, offer)| offer.is_valid_for(&collection))
+        {
+            publish_budgets(manager, &collection, &offer.vector_name, offer.budgets).await?;
+        }
+        CollectionResult::Ok(())
     };
-    request
-        .vector_counts
-        .into_iter()
-        .filter_map(find_due_budgets)
-        .collect()
+    // The trainer repeats its offer.
+    if !matches!(
+        timeout(PUBLICATION_TIMEOUT, Box::pin(publish_offers)).await,
+        Ok(Ok(()))
+    ) {
+        tracing::debug!(collection_id = %collection.id, "cannot publish a probe budget");
+    }
 }
 
-/// Whether a write has made a budget due that `collection` does not have yet.
-pub async fn has_due_budget(
+pub(crate) async fn publish_budgets(
     manager: &CodebookManager,
     collection: &Collection,
-    vector_counts: &BTreeMap<VectorName, u64>,
-) -> bool {
-    if collection.probe_budgets.is_empty()
-        || manager.runtime.get_cluster_version() < ClusterVersion::V5
-    {
-        return false;
-    }
-    let node_ids = collection.shards[0].list_node_ids().into_iter().collect();
-    let request = GetDueBudgets {
-        collection_id: collection.id,
-        vector_counts: vector_counts.clone(),
-    };
-    let reports = collect_reports(&manager.transport, node_ids, request).await;
-    reports.into_iter().flatten().any(|(vector_name, due)| {
-        (collection.probe_budgets.get(&vector_name)).is_some_and(|published| {
-            published.codebook_hash == due.codebook_hash && *published != due
-        })
-    })
+    vector_name: &VectorName,
+    budgets: ProbeBudgets,
+) -> CollectionResult<()> {
+    let command = collection.build_budget_command(vector_name, Some(budgets));
+    manager.cluster.submit_command(command).await?;
+    tracing::info!(collection_id = %collection.id, ?vector_name, list_counts = ?budgets.list_counts, "published a probe budget");
+    Ok(())
 }

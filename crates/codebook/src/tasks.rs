@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
     calibration::register_sample_handler, distribution::fetch_missing_codebooks,
-    manager::CodebookManager, pending_budgets::register_budget_handler,
+    manager::CodebookManager, pending_budgets::register_offer_handler,
     recall::register_recall_handler, sampling::SampleVectors, training::run_trainer,
 };
 
@@ -12,7 +12,7 @@ pub fn start_codebook_tasks(manager: &Arc<CodebookManager>) {
     manager.reader.register_operation::<SampleVectors>();
     register_recall_handler(manager);
     register_sample_handler(manager);
-    register_budget_handler(manager);
+    register_offer_handler(manager);
     manager
         .runtime
         .spawn_task(fetch_missing_codebooks(manager.clone()))
@@ -55,8 +55,13 @@ async fn supervise_trainers(manager: Arc<CodebookManager>) {
             .measured_recalls
             .lock()
             .retain(|collection_id, _| trainers.contains_key(collection_id));
-        (manager.pending_budgets.lock())
-            .retain(|collection_id, _| trainers.contains_key(collection_id));
+        manager
+            .offered_budgets
+            .lock()
+            .retain(|(collection_id, _), offer| {
+                (map.collections.get(collection_id))
+                    .is_some_and(|collection| offer.is_valid_for(collection))
+            });
         (manager.executor.query_samples).retain_vectors(|collection_id, vector_name| {
             (map.collections.get(&collection_id))
                 .is_some_and(|collection| collection.probe_budgets.contains_key(vector_name))

@@ -94,7 +94,6 @@ pub(crate) async fn run_trainer(manager: Arc<CodebookManager>, collection_id: Co
             trainer.missing_since.clear();
             trainer.schedules.clear();
             manager.measured_recalls.lock().remove(&collection_id);
-            manager.pending_budgets.lock().remove(&collection_id);
             continue;
         };
         if let Err(error) = trainer.check_codebooks(&collection, &written_counts).await {
@@ -104,7 +103,7 @@ pub(crate) async fn run_trainer(manager: Arc<CodebookManager>, collection_id: Co
 }
 
 /// Returns the `WriteCounters::written_count` of each vector name, or `None` unless this node is the trainer.
-pub(crate) fn get_written_counts(
+fn get_written_counts(
     manager: &CodebookManager,
     collection: &Collection,
 ) -> Option<BTreeMap<VectorName, u64>> {
@@ -250,9 +249,6 @@ impl Trainer<'_> {
                 let calibration = &mut schedules.calibration;
                 (calibration.check_budgets(manager, collection, vector_name, counters)).await?;
                 is_due = calibration.is_training_due();
-                if calibration.has_new_budgets() {
-                    self.check_interval = MIN_CHECK_INTERVAL;
-                }
             } else if !is_due && schedules.recall.is_due(counters) {
                 let baseline = schedules.recall_baseline;
                 let result =

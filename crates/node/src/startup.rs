@@ -181,13 +181,6 @@ pub(crate) async fn start_components(
         reconciler.clone(),
         proposal_server,
     );
-    let writer = WriteCoordinator::start(
-        runtime.clone(),
-        cluster.clone(),
-        storage.clone(),
-        reader.clone(),
-        proposer.clone(),
-    );
     let codebooks = CodebookManager::new(
         runtime.clone(),
         transport.clone(),
@@ -197,6 +190,14 @@ pub(crate) async fn start_components(
         reader.clone(),
         executor.clone(),
         options.codebooks,
+    );
+    let writer = WriteCoordinator::start(
+        runtime.clone(),
+        cluster.clone(),
+        storage.clone(),
+        reader.clone(),
+        proposer.clone(),
+        codebooks.clone(),
     );
     let snapshot_server = SnapshotServer::new(
         runtime.clone(),

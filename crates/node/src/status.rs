@@ -6,9 +6,7 @@ use std::{
 };
 
 use liveshard_cluster::Cluster;
-use liveshard_codebook::{
-    CodebookManager, collect_estimated_recalls, has_due_budget, requires_resized_codebook,
-};
+use liveshard_codebook::{CodebookManager, collect_estimated_recalls, requires_resized_codebook};
 use liveshard_model::{
     CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, Error, GlobalShardId,
     MapVersion, NodeId, ReplicaState, Result, Statistics, TransferId, TransferProgress,
@@ -146,9 +144,7 @@ async fn describe_collection(
         Some(statistics)
             if statistics.is_indexing
                 || indexing_reports.contains(&true)
-                || is_training_pending(statistics)
-                || has_due_budget(&reporter.codebooks, collection, &statistics.vector_counts)
-                    .await =>
+                || is_training_pending(statistics) =>
         {
             CollectionStatus::Yellow
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use liveshard_cluster::Cluster;
+use liveshard_codebook::CodebookManager;
 use liveshard_read::ShardReader;
 use liveshard_runtime::Runtime;
 use liveshard_storage::StorageContext;
@@ -16,6 +17,7 @@ pub struct WriteCoordinator {
     pub(crate) storage: Arc<StorageContext>,
     pub(crate) reader: Arc<ShardReader>,
     pub(crate) proposer: Arc<Proposer>,
+    pub(crate) codebooks: Arc<CodebookManager>,
 }
 
 impl WriteCoordinator {
@@ -26,6 +28,7 @@ impl WriteCoordinator {
         storage: Arc<StorageContext>,
         reader: Arc<ShardReader>,
         proposer: Arc<Proposer>,
+        codebooks: Arc<CodebookManager>,
     ) -> Arc<Self> {
         reader.register_operation::<CheckLimits>();
         Arc::new(Self {
@@ -34,6 +37,7 @@ impl WriteCoordinator {
             storage,
             reader,
             proposer,
+            codebooks,
         })
     }
 }

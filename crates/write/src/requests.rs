@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use liveshard_codebook::publish_offered_budgets;
 use liveshard_model::{Error, MapVersion, MigrationToken, Result, WriteRequest};
 use liveshard_read::{refresh_collection, release_memory_above};
 use liveshard_routing::{
@@ -25,6 +26,17 @@ use crate::{
 
 /// Returns the highest log index that the write received.
 pub async fn write_points(
+    coordinator: &WriteCoordinator,
+    name: &str,
+    request: WriteRequest,
+    token: Option<MigrationToken>,
+) -> Result<u64> {
+    let log_index = commit_request(coordinator, name, request, token).await?;
+    publish_offered_budgets(&coordinator.codebooks, name).await;
+    Ok(log_index)
+}
+
+async fn commit_request(
     coordinator: &WriteCoordinator,
     name: &str,
     request: WriteRequest,

@@ -268,18 +268,15 @@ fn results_do_not_change_once_the_collection_is_green() {
 }
 
 #[test]
-fn collection_is_not_green_between_a_write_and_the_budget_that_it_publishes() {
+fn results_do_not_change_after_the_write_that_publishes_a_budget() {
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
         wait_until_green(&cluster).await;
         let first_budgets = get_budgets(&cluster);
         calibrate_on_easy_queries(&cluster).await;
-        // A calibrated budget that waits for a write does not make the collection yellow.
-        wait_until_green(&cluster).await;
         assert_eq!(get_budgets(&cluster), first_budgets);
 
         upsert_points(&cluster, POINT_COUNT..POINT_COUNT + 1).await;
-        wait_until_green(&cluster).await;
         let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
         sleep(Duration::from_secs(60)).await;
         assert_ne!(get_budgets(&cluster), first_budgets);
