@@ -25,3 +25,5 @@ A category contradicts the first assumption. Multi-valued fields, overlapping `s
 | Skip only the groups without a match | Rejected by calculation: one stray match in 10,000 points puts one in almost every group. |
 | Sweep groups in rank order, and attribute the matches to lists (chosen) | A group without a match costs only its columns. The ranker needs no group beyond its usual surplus. |
 | Continue with the rows of the first attempt | Not built. Its arbitrary lists would take the early probe indexes, on which the late rows depend. The discarded work is at most one round. |
+| Send a displaced query to the converging round if it is far from its best rows | Every distant query then scanned all matches: 150 to 190 ms among 5 million, on an overloaded machine. Without it, the recall tests had the same results. It now takes rows far from their centroids, or an arbitrary order of the lists. |
+| Correct a lazy filter's estimate like the others, at 0.4 | Not built. Geo and text estimates are upper bounds, and each overestimate would materialize the filter. |

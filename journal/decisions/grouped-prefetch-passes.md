@@ -21,7 +21,7 @@ that of relevance, although the capped scores are almost equal.
 
 **Wrong guess.** The cap first applied to the result of a formula that reads a fusion. A model-run comparison with a brute-force
 reference found 712 wrong scores in 123 such queries, such as 0.18 for 94.26: a boost had no effect after the first pass.
-The cap now applies to the formula's `$score`. A formula between that formula and the fusion is still capped as a whole.
+The cap now applies to the formula's `$score`. [Nested formulas](../bugs/search/grouped-nested-formula.md) followed later.
 
 **Tests.** `test_large_group_does_not_displace_other_groups` returns one group on 0.3.0.
 `test_grouped_formula_of_a_fusion_keeps_its_value` fails with the first cap.

@@ -1,5 +1,7 @@
 # Sending the vector of a wide search in 16 bits
 
+From cluster version 5, [no query is rounded](../bugs/search/rounded-query-scores.md).
+
 ## Problem
 
 A filtered search of 19 shards on 36 nodes sent these bodies, with 1536 dimensions:

@@ -285,3 +285,17 @@ impl RecallProbe<'_> {
         Ok(Vec::from_iter(hits[0].iter().map(|hit| sign * hit.score)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unverified_codebook_must_reach_the_target_recall() {
+        let mut baseline = RecallBaseline::default();
+        baseline.record_recall(0.99);
+        assert!(baseline.is_training_due(0.93) && !baseline.is_training_due(0.96));
+        let baseline = RecallBaseline::Trained(0.93);
+        assert!(!baseline.is_training_due(0.92) && baseline.is_training_due(0.85));
+    }
+}

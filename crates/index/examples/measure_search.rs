@@ -79,6 +79,9 @@ struct Options {
     /// Filters match the neighbors of one vector instead of random vectors.
     #[arg(long)]
     category: bool,
+    /// Each selects the rules of a release, and is measured separately.
+    #[arg(long, default_values_t = [ClusterVersion::LATEST.0], value_delimiter = ',')]
+    cluster_versions: Vec<u32>,
     /// Instead of measuring, writes the vectors and then the queries to stdout as raw `f32` values.
     #[arg(long)]
     export: bool,
@@ -235,14 +238,22 @@ fn measure_searches(
                 .filter(|&&count| count <= shards.len());
             let efforts = (options.efforts.iter())
                 .flat_map(|&effort| options.budgets.iter().map(move |&budget| (effort, budget)));
-            for (&node_count, (effort, list_count)) in
-                node_counts.flat_map(|count| std::iter::repeat(count).zip(efforts.clone()))
+            let settings =
+                node_counts.flat_map(|count| std::iter::repeat(count).zip(efforts.clone()));
+            let versions = options.cluster_versions.iter().copied().map(ClusterVersion);
+            for ((&node_count, (effort, list_count)), cluster_version) in
+                settings.flat_map(|setting| std::iter::repeat(setting).zip(versions.clone()))
             {
                 let round = ProbeRound::First;
                 let search_query = |query: &Vec<f32>| {
                     // A coordinator plans once for all nodes.
-                    let plan = (node_count > 1)
-                        .then(|| codebook.plan_list_count(query, 80.max(list_count as usize)));
+                    let plan = (node_count > 1).then(|| {
+                        codebook.plan_list_count(
+                            query,
+                            80.max(list_count as usize),
+                            cluster_version,
+                        )
+                    });
                     let request = CandidateRequest {
                         query,
                         limit,
@@ -251,7 +262,7 @@ fn measure_searches(
                             _ => SearchEffort::Budgeted(effort, ProbeBudget { list_count, round }),
                         },
                         margin_factor: 1.0,
-                        cluster_version: ClusterVersion::LATEST,
+                        cluster_version,
                         probe_plan: plan.as_ref(),
                         scope: None,
                     };
@@ -262,7 +273,7 @@ fn measure_searches(
                 let start = get_thread_time();
                 let results: Vec<_> = dataset.queries.iter().map(search_query).collect();
                 println!(
-                    "{name} on {node_count}, {} matches, limit {limit}, effort {effort}, budget {list_count}: {} µs, {} candidates, recall {:.3}",
+                    "{name} on {node_count}, {} matches, limit {limit}, effort {effort}, budget {list_count}, version {cluster_version}: {} µs, {} candidates, recall {:.3}",
                     matching_ids.len(),
                     (get_thread_time() - start).as_micros() as usize / query_count,
                     results.iter().map(Vec::len).sum::<usize>() / query_count,

@@ -171,6 +171,7 @@ async fn create_planner(
         codebook: stored,
         vector: request.vector.clone(),
         initial_list_count,
+        cluster_version: reader.runtime.get_cluster_version(),
     }))
 }
 
@@ -182,13 +183,18 @@ struct ProbePlanner {
     vector: Vector,
     /// The length of the first plan of a class.
     initial_list_count: usize,
+    cluster_version: ClusterVersion,
 }
 
 impl ProbePlanner {
     fn plan_probes(&self) -> CodebookPlan {
         let list_count = self.lengths.get_list_count(self.class);
         let list_count = list_count.unwrap_or(self.initial_list_count);
-        let plan = (self.codebook.get_codebook()).plan_list_count(&self.vector, list_count);
+        let plan = (self.codebook.get_codebook()).plan_list_count(
+            &self.vector,
+            list_count,
+            self.cluster_version,
+        );
         Arc::new((self.codebook.get_hash(), plan))
     }
 }

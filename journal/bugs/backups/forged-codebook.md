@@ -50,3 +50,11 @@ The training repeats only after writes, so that a false mismatch could not cause
 one value in each of 15 arrays, and the index tests assert that the codebooks that they train are consistent.
 
 **Limits.** Length thresholds, tail statistics and the choice of centroids come from a sample, and cannot be recomputed. The cost of a load was not measured.
+
+## The recall check of an inherited codebook
+
+Forged centroids or statistics could keep the recall anywhere above 0.91, the limit that caused a training. A trainer now requires 0.95 of a codebook that it has not trained, which
+includes each restored one. 256 queries must confirm a lower recall. A collection that no codebook brings to 0.95 is therefore trained once more after each change of its first shard's leader.
+With a probe budget, calibration raises the budget instead. No sample detects a forgery of a few lists, but whoever can forge those can also replace their points.
+
+**Test.** `only_an_unverified_codebook_must_reach_the_target_recall` covers the rule. No forgery with a recall between 0.91 and 0.95 was built.

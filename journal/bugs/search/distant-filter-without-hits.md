@@ -20,4 +20,4 @@ the indexed values of other points.
 **Cost.** See the decision.
 
 **Tests.** `distant_filters.rs` in the tests of `liveshard-index` and of `liveshard-query`. The second has keyword, multi-valued, correlated, text and geo filters
-on partitioned postings. `liveshard-bench` has `--distant-categories`.
+on partitioned postings. `random_recall.rs` also searches random collections with a probe budget. `liveshard-bench` has `--distant-categories`.

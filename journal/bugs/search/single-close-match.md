@@ -23,3 +23,15 @@ of 0.005, and otherwise resembles a random vector, so both of its lists can be f
   factor grows with the collection. `hnsw_ef` already offers it per request, so it did not become the default.
 
 **Test.** `single_close_matches_keep_their_recall_floor_and_a_scan_finds_all` allows 3 more misses than the second row at efforts 100 and 200, and none at 400.
+
+## Above 250,000 matches
+
+[The code budget](../../decisions/code-budget.md) had ended the scan that finds such a match when the best rows are random members of their cluster. From cluster version 5, that
+search again scans all of up to 10 million matches, if its query lies in that cluster: at most 1.5 times as far from the centroids, squared, as the best rows are.
+
+- Without that condition, queries between clusters scanned too, which the code budget exists to prevent. A limit on `compute_distance_ratio`, of 2 or 1.5, did not tell them apart.
+- **Cost.** On Gaussian clusters without a probe budget, a query takes time in proportion to the matches again.
+- **Not fixed under a probe budget,** whose first round has no such test. Adding it would make every query on Gaussian clusters scan up to 10 million codes instead of a few thousand,
+  and would still find only a fraction of such matches among 2 billion points.
+
+`a_single_close_match_is_found_among_more_codes_than_the_smallest_budget` tests the fix, and `a_single_close_match_is_found_under_a_probe_budget` is an expected failure.

@@ -73,8 +73,13 @@ pub struct Slice<'a> {
 impl Slice<'_> {
     pub fn print_measurements(&self, queries: &[Query]) {
         let start_time = get_thread_time();
-        let plan_query =
-            |query: &Query| (self.codebook).plan_list_count(query.vector, PLANNED_LIST_COUNT);
+        let plan_query = |query: &Query| {
+            (self.codebook).plan_list_count(
+                query.vector,
+                PLANNED_LIST_COUNT,
+                ClusterVersion::LATEST,
+            )
+        };
         let plans = Vec::from_iter(queries.iter().map(plan_query));
         let planning_time = (get_thread_time() - start_time) / queries.len() as u32;
         eprintln!("planning {PLANNED_LIST_COUNT} lists: {planning_time:?}");
@@ -151,8 +156,12 @@ impl Slice<'_> {
             let candidates = loop {
                 let round = rounds[rounds.len() - 1];
                 let candidates = search_shards(&shards, plan, round);
-                match choose_next_round(round, candidates.iter().filter_map(|found| found.1), LIMIT)
-                {
+                match choose_next_round(
+                    round,
+                    candidates.iter().filter_map(|found| found.1),
+                    LIMIT,
+                    ClusterVersion::LATEST,
+                ) {
                     Some(round) => rounds.push(round),
                     None => break candidates,
                 }

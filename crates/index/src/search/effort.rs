@@ -3,7 +3,7 @@
 //! None of them is a count of lists or candidates. Each search derives those from what it
 //! observes, so the parameters stay valid for any row count, shard subset and filter.
 
-use liveshard_model::{Distance, VectorParams};
+use liveshard_model::{ClusterVersion, Distance, VectorParams};
 use serde::{Deserialize, Serialize};
 
 use super::ProbePlan;
@@ -24,6 +24,14 @@ const MIN_TERM_TO_NOISE_RATIO: f32 = 100.0;
 /// Bounds the median cosine of `has_rare_terms`, multiplied by the square root of the term count. It is
 /// about 0.4 for Gaussian points that are padded with zeros.
 const MAX_RARE_COSINE: f32 = 0.03;
+/// The same for only the terms of a noisy query, multiplied by the square root of the dimension. It is about
+/// 0.67 for centroids in random directions.
+const MAX_DENOISED_COSINE: f32 = 0.5;
+/// Bounds the ratio of `find_noise_level` to the median magnitude. It is 2.8 for Gaussian noise, and higher
+/// for a dense vector with a decaying spectrum.
+const MAX_NOISE_SPREAD: f32 = 3.3;
+/// A term of a noisy query exceeds this multiple of `find_noise_level`.
+const MIN_NOISY_TERM_RATIO: f32 = 5.0;
 const SAMPLED_CENTROID_COUNT: usize = 33;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,13 +111,18 @@ impl Effort {
 
 /// Whether `vector` has few terms, and most points lack one of them. Its neighbors then lie in the
 /// lists of their other terms. See `journal/decisions/recall-of-sparse-queries.md`.
-pub fn is_sparse_query(codebook: &Codebook, vector: &[f32]) -> bool {
-    has_terms_above_noise(&codebook.space, vector) || has_rare_terms(codebook, vector)
+pub fn is_sparse_query(
+    codebook: &Codebook,
+    vector: &[f32],
+    cluster_version: ClusterVersion,
+) -> bool {
+    has_terms_above_noise(&codebook.space, vector)
+        || has_rare_terms(codebook, vector, cluster_version)
 }
 
 /// Whether few coordinates hold the energy of `vector`, and typical centroids are almost orthogonal
 /// to it. If all points had their energy in those coordinates, the cosines would be large.
-fn has_rare_terms(codebook: &Codebook, vector: &[f32]) -> bool {
+fn has_rare_terms(codebook: &Codebook, vector: &[f32], cluster_version: ClusterVersion) -> bool {
     let space = &codebook.space;
     let mut direction = subtract_vectors(vector, &space.center);
     normalize_vector(&mut direction);
@@ -119,7 +132,32 @@ fn has_rare_terms(codebook: &Codebook, vector: &[f32]) -> bool {
     if term_count.is_nan() || term_count * MIN_SPARSITY_RATIO as f32 > vector.len() as f32 {
         return false;
     }
-    let mut point = space.prepare_point(vector).values;
+    compute_median_cosine(codebook, vector) * term_count.sqrt() < MAX_RARE_COSINE
+        || (cluster_version >= ClusterVersion::V5 && has_rare_terms_under_noise(codebook, vector))
+}
+
+/// The noise of a query alone gives it a cosine with each centroid, so this tests it without its noise.
+fn has_rare_terms_under_noise(codebook: &Codebook, vector: &[f32]) -> bool {
+    let center = &codebook.space.center;
+    let offsets = subtract_vectors(vector, center);
+    let noise_level = find_noise_level(&offsets);
+    let min_term = MIN_NOISY_TERM_RATIO * noise_level;
+    let median_magnitude = find_nth_magnitude(&offsets, offsets.len() / 2);
+    if noise_level > MAX_NOISE_SPREAD * median_magnitude
+        || offsets.iter().all(|offset| offset.abs() <= min_term)
+    {
+        return false;
+    }
+    let terms = Vec::from_iter(
+        (offsets.iter().zip(center))
+            .map(|(offset, median)| median + f32::from(offset.abs() > min_term) * offset),
+    );
+    compute_median_cosine(codebook, &terms) * (vector.len() as f32).sqrt() < MAX_DENOISED_COSINE
+}
+
+/// Returns the median magnitude of the cosine between `vector` and a centroid, around the center.
+fn compute_median_cosine(codebook: &Codebook, vector: &[f32]) -> f32 {
+    let mut point = codebook.space.prepare_point(vector).values;
     normalize_vector(&mut point);
     let list_count = codebook.get_list_count() - codebook.length_thresholds.len();
     let lists = (0..list_count).step_by(list_count.div_ceil(SAMPLED_CENTROID_COUNT));
@@ -129,7 +167,7 @@ fn has_rare_terms(codebook: &Codebook, vector: &[f32]) -> bool {
         compute_dot(&point, &centroid).abs()
     }));
     let index = cosines.len() / 2;
-    *cosines.select_nth_unstable_by(index, f32::total_cmp).1 * term_count.sqrt() < MAX_RARE_COSINE
+    *cosines.select_nth_unstable_by(index, f32::total_cmp).1
 }
 
 fn has_terms_above_noise(space: &Space, vector: &[f32]) -> bool {
@@ -152,8 +190,12 @@ fn has_terms_above_noise(space: &Space, vector: &[f32]) -> bool {
 
 /// Returns the magnitude that at most one in `MIN_SPARSITY_RATIO` of `values` exceeds.
 fn find_noise_level(values: &[f32]) -> f32 {
+    find_nth_magnitude(values, values.len() / MIN_SPARSITY_RATIO)
+}
+
+/// Returns the magnitude that at most `index` of `values` exceed.
+fn find_nth_magnitude(values: &[f32], index: usize) -> f32 {
     let mut magnitudes = Vec::from_iter(values.iter().map(|value| value.abs()));
-    let index = values.len() / MIN_SPARSITY_RATIO;
     *magnitudes
         .select_nth_unstable_by(index, |left, right| right.total_cmp(left))
         .1

@@ -242,7 +242,7 @@ pub fn search_postings(
     }
     let effort_percent = request.effort.get_percent();
     let plan = (request.probe_plan).map_or_else(
-        || Cow::Owned(codebook.plan_query(request.query)),
+        || Cow::Owned(codebook.plan_query(request.query, request.cluster_version)),
         Cow::Borrowed,
     );
     let query = codebook.unpack_query(&plan);
@@ -295,6 +295,12 @@ pub fn search_postings(
         scanner
     };
     let scan_all_codes = || {
+        if request.cluster_version >= ClusterVersion::V5 {
+            let mut scanner = create_hard_scanner();
+            if scanner.try_scan_as_one_batch() {
+                return Ok(scanner.select_candidates());
+            }
+        }
         let mut scanner = create_hard_scanner();
         scanner.scan_allowed_rows(plan.released_lists.is_some());
         Ok(scanner.select_candidates())
@@ -360,7 +366,7 @@ pub fn search_postings(
         let candidates = scanner.select_candidates();
         let estimates = candidates.iter().filter_map(|&(_, estimate)| estimate);
         let next_round =
-            runs_all_rounds.then(|| choose_next_round(round, estimates, request.limit));
+            runs_all_rounds.then(|| choose_next_round(round, estimates, request.limit, version));
         match budget.as_mut().zip(next_round.flatten()) {
             Some((budget, round)) => budget.round = round,
             None => return Ok(candidates),

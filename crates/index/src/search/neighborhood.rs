@@ -85,6 +85,14 @@ impl<'a> Neighborhood<'a> {
         (compute_squared_distance(self.query, &mean) / variance).min(f32::INFINITY)
     }
 
+    /// The squared distance of the query from the centroids of its neighbors, relative to their own.
+    pub fn compute_residual_ratio(&self) -> f32 {
+        self.compute_average(|neighbor| compute_squared_distance(self.query, &neighbor.centroid))
+            / self.compute_average(|neighbor| {
+                compute_squared_distance(&neighbor.point, &neighbor.centroid)
+            })
+    }
+
     pub fn compute_distortion(&self) -> f32 {
         self.compute_average(|neighbor| neighbor.squared_residual)
     }

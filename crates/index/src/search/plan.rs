@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
+use liveshard_model::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use super::effort::{compute_query_metric_deviation, is_sparse_query};
@@ -50,9 +51,9 @@ impl ProbePlan {
 }
 
 impl Codebook {
-    /// Plans an unfiltered search for a few results.
+    /// Plans an unfiltered search for a few results, at the latest cluster version.
     pub fn plan_probes(&self, vector: &[f32]) -> ProbePlan {
-        self.plan_list_count(vector, DEFAULT_LIST_COUNT)
+        self.plan_list_count(vector, DEFAULT_LIST_COUNT, ClusterVersion::LATEST)
     }
 
     /// Whether `plan` has the sizes of a plan of this codebook. A search with another one may panic.
@@ -63,8 +64,13 @@ impl Codebook {
     }
 
     /// Plans `list_count` lists, of about 1.5 bytes each. A wrong count costs only time.
-    pub fn plan_list_count(&self, vector: &[f32], list_count: usize) -> ProbePlan {
-        let plan = self.plan_query(vector);
+    pub fn plan_list_count(
+        &self,
+        vector: &[f32],
+        list_count: usize,
+        cluster_version: ClusterVersion,
+    ) -> ProbePlan {
+        let plan = self.plan_query(vector, cluster_version);
         let query = self.unpack_query(&plan);
         let tiers = ListRanking::new(self, &query, &plan).encode_prefix(list_count);
         plan.take_used_list_count();
@@ -76,10 +82,10 @@ impl Codebook {
     }
 
     /// Returns a plan without lists.
-    pub(super) fn plan_query(&self, vector: &[f32]) -> ProbePlan {
+    pub(super) fn plan_query(&self, vector: &[f32], cluster_version: ClusterVersion) -> ProbePlan {
         ProbePlan {
             query: self.space.prepare_query(vector).to_packed(),
-            is_sparse: is_sparse_query(self, vector),
+            is_sparse: is_sparse_query(self, vector, cluster_version),
             metric_deviation: compute_query_metric_deviation(&self.space, vector),
             own_list: None,
             tiers: Bytes::new(),

@@ -17,6 +17,7 @@ use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
 use crate::ranking::ListRanker;
 pub use displaced::CodeBudget;
+use planned::MAX_CONVERGING_CODE_COUNT;
 pub use planned::{choose_next_round, count_planned_lists};
 
 const MIN_PROBE_COUNT: usize = 8;
@@ -57,6 +58,9 @@ const MAX_DISTORTION_RATIO: f32 = 2.0;
 /// factor by which it lowers the `Pool::sample_lead`. Their product is about 1.9, divided by the
 /// square root of the dimension.
 const MAX_RANDOM_COSINE_LEAD: f32 = 2.6;
+
+/// Below this `Neighborhood::compute_residual_ratio`, a query lies in the cluster of its best rows.
+const MAX_MEMBER_RESIDUAL_RATIO: f32 = 1.5;
 
 /// The cost of reaching one match in a scan, in addition to `estimate_entry_ns`.
 const SCANNED_ROW_NS: f32 = 7.0;
@@ -180,7 +184,16 @@ impl<'a, 'b> Prober<'a, 'b> {
             return self.probe_within_budget(probe_count as usize, code_budget);
         }
         let max_code_count = self.max_probe_count as f32 * self.get_codes_per_list();
-        if self.scanner.sources.match_count as f32 <= code_budget.min(max_code_count) {
+        // A single close match can then be in any list, and no late row reveals it.
+        let is_scan_needed = self.has_v5_rules
+            && effort_factor >= 1.0
+            && neighborhood.compute_residual_ratio() < MAX_MEMBER_RESIDUAL_RATIO
+            && self.has_random_neighbors(&neighborhood);
+        let max_scanned_count = match is_scan_needed {
+            true => code_budget.max(MAX_CONVERGING_CODE_COUNT * row_share),
+            false => code_budget,
+        };
+        if self.scanner.sources.match_count as f32 <= max_scanned_count.min(max_code_count) {
             return self.require_scan();
         }
         Ok(ProbeOutcome::HardQuery { code_budget })
@@ -327,6 +340,15 @@ impl<'a, 'b> Prober<'a, 'b> {
     }
 
     fn scan_probes(&mut self, probe_count: usize) {
+        // The result of a step that overflows the scanner's queue depends on the order of the entries.
+        let step_count = self.count_step_lists();
+        while let next_count = self.scanner.probe_table.probes.len() + step_count
+            && next_count + step_count < probe_count
+            && self.has_v5_rules
+        {
+            self.queue_probes(next_count);
+            self.scanner.scan_queued_entries();
+        }
         self.queue_probes(probe_count);
         self.scanner.scan_queued_entries();
     }

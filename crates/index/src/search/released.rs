@@ -3,6 +3,7 @@
 //!
 //! They differ in the order of the lists and in the cost model, and have no code budget.
 
+use liveshard_model::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use super::ProbePlan;
@@ -20,7 +21,7 @@ pub struct ReleasedProbePlan {
 
 impl Codebook {
     pub fn plan_released_probes(&self, vector: &[f32]) -> ReleasedProbePlan {
-        let query = self.unpack_query(&self.plan_query(vector));
+        let query = self.unpack_query(&self.plan_query(vector, ClusterVersion::V3));
         ReleasedProbePlan {
             lists: ListRanker::new(&self.table, &query).take_lists(PLANNED_LIST_COUNT),
         }
@@ -37,7 +38,7 @@ impl Codebook {
         ProbePlan {
             is_sparse: false,
             released_lists: Some(lists),
-            ..self.plan_query(vector)
+            ..self.plan_query(vector, ClusterVersion::V3)
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Turns entries into score estimates. Entries of any lists and segments are queued together, so
 //! that the kernel prefetches across runs of one or two entries.
 
+mod retention;
+
 use std::ops::Range;
 
 use liveshard_rows::{retain_branchless, run_vectorized};
@@ -15,6 +17,7 @@ use crate::kernels::{RecordBatch, sum_selected};
 use crate::partitioned::ROW_BATCH_LEN;
 use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
+use retention::RetainedEntries;
 
 /// The queue is scanned at this length, and at the end of each round. Up to this length, the result
 /// does not depend on the order of the entries, which differs between replicas.
@@ -39,6 +42,8 @@ pub struct Scanner<'a> {
     queued_entries: RecordBatch<'a>,
     /// The queue index at which the entries of each source start, with the source index.
     queued_sources: Vec<(usize, u32)>,
+    /// If present, it receives the entries of a full queue, instead of the pool.
+    retained_entries: Option<RetainedEntries<'a>>,
 }
 
 /// Returns the score of an entry and its standard deviation.
@@ -109,6 +114,7 @@ impl<'a> Scanner<'a> {
                 QUEUE_CAPACITY,
             ),
             queued_sources: Vec::with_capacity(sources.segments.len()),
+            retained_entries: None,
         }
     }
 
@@ -134,27 +140,60 @@ impl<'a> Scanner<'a> {
     #[inline(always)]
     fn prepare_queue(&mut self, source_index: u32) -> &mut RecordBatch<'a> {
         if self.queued_entries.len() >= MAX_QUEUE_LEN {
-            self.probe_table.score_new_probes(|_| true);
-            self.scan_queued_entries();
+            self.drain_full_queue();
         }
+        self.select_source(source_index);
+        &mut self.queued_entries
+    }
+
+    #[cold]
+    fn drain_full_queue(&mut self) {
+        self.probe_table.score_new_probes(|_| true);
+        match self.retained_entries.take() {
+            Some(mut retained) => {
+                self.retain_queued_entries(&mut retained);
+                self.retained_entries = Some(retained);
+            }
+            None => self.scan_queued_entries(),
+        }
+    }
+
+    /// Assigns the entries that are queued next to a source.
+    #[inline(always)]
+    fn select_source(&mut self, source_index: u32) {
         if (self.queued_sources.last()).is_none_or(|&(_, index)| index != source_index) {
             (self.queued_sources).push((self.queued_entries.len(), source_index));
         }
-        &mut self.queued_entries
+    }
+
+    #[inline(always)]
+    fn find_source_index(&self, queue_index: usize) -> u32 {
+        let count = (self.queued_sources).partition_point(|&(start, _)| start <= queue_index);
+        self.queued_sources[count - 1].1
+    }
+
+    fn clear_queue(&mut self) {
+        self.queued_entries.clear();
+        self.queued_sources.clear();
     }
 
     pub fn count_queued_entries(&self) -> usize {
         self.queued_entries.len()
     }
 
-    /// Brings the pool up to date with all queued entries. The best are admitted first. They raise
-    /// the pool's thresholds, which spares most others the cache misses of the row tests.
+    /// Brings the pool up to date with all queued entries.
     #[inline(never)]
     pub fn scan_queued_entries(&mut self) {
         if self.count_queued_entries() == 0 {
             return self.queued_sources.clear();
         }
-        let (sums, mut keys) = self.compute_upper_bounds();
+        let (sums, keys) = self.compute_upper_bounds();
+        self.admit_best_entries(sums, keys);
+    }
+
+    /// Empties the queue, given its `compute_upper_bounds`. The best entries are admitted first. They raise
+    /// the pool's thresholds, which spares most others the cache misses of the row tests.
+    fn admit_best_entries(&mut self, sums: Vec<i32>, mut keys: Vec<i32>) {
         let mut count = 2 * self.pool.sample_count;
         loop {
             let indexes =
@@ -165,8 +204,7 @@ impl<'a> Scanner<'a> {
             }
             count *= 2;
         }
-        self.queued_entries.clear();
-        self.queued_sources.clear();
+        self.clear_queue();
     }
 
     /// Returns the kernel's sum and the sort key of the score's upper bound for each queued entry.
@@ -228,11 +266,7 @@ impl<'a> Scanner<'a> {
             Estimate {
                 score,
                 deviation,
-                source_index: self.queued_sources[self
-                    .queued_sources
-                    .partition_point(|&(start, _)| start <= index)
-                    - 1]
-                .1,
+                source_index: self.find_source_index(index),
                 row: trailer.row,
                 probe_index: self
                     .probe_table
@@ -268,8 +302,22 @@ impl<'a> Scanner<'a> {
         self.pool.add_estimates(estimates);
     }
 
+    /// Like `scan_allowed_rows`, but the result does not depend on the order of the rows. Returns false, and
+    /// leaves the pool incomplete, if the bounds of too many rows overlap for that.
+    pub fn try_scan_as_one_batch(&mut self) -> bool {
+        self.retained_entries = Some(RetainedEntries::default());
+        self.queue_allowed_rows(false);
+        let retained = self.retained_entries.take().unwrap_or_default();
+        self.admit_retained_entries(retained)
+    }
+
     /// Scans the primary entry of every allowed row. Release 0.3.0 always estimates their centroids.
     pub fn scan_allowed_rows(&mut self, is_released: bool) {
+        self.queue_allowed_rows(is_released);
+        self.scan_queued_entries();
+    }
+
+    fn queue_allowed_rows(&mut self, is_released: bool) {
         let match_count = self.sources.match_count;
         let group_count = self.codebook.table.groups.vectors.len();
         self.scores_on_demand =
@@ -308,6 +356,5 @@ impl<'a> Scanner<'a> {
                 }
             }
         }
-        self.scan_queued_entries();
     }
 }

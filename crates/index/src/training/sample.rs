@@ -20,6 +20,8 @@ pub struct TrainingSample {
     pub(super) center: Vec<f32>,
     /// Relative to `center`.
     vectors: QuantizedVectors,
+    /// Whether each vector is zero. Normalizing its rounding error would give it a direction.
+    zero_flags: Vec<bool>,
 }
 
 impl TrainingSample {
@@ -32,6 +34,7 @@ impl TrainingSample {
             seed,
             center: Vec::new(),
             vectors: QuantizedVectors::from_vectors(&[], params.dimension),
+            zero_flags: Vec::new(),
         }
     }
 
@@ -67,12 +70,17 @@ impl TrainingSample {
             self.center = (0..dimension).map(find_median).collect();
         }
         for vector in vectors.chunks(dimension) {
+            self.zero_flags
+                .push(vector.iter().all(|&value| value == 0.0));
             self.vectors
                 .push_vectors(&subtract_vectors(vector, &self.center));
         }
     }
 
     pub(super) fn decode_vector(&self, index: usize) -> Vec<f32> {
+        if self.zero_flags[index] {
+            return vec![0.0; self.params.dimension];
+        }
         let mut vector = self.vectors.decode_vector(index);
         for (value, center) in vector.iter_mut().zip(&self.center) {
             *value += center;

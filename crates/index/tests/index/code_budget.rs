@@ -1,6 +1,6 @@
 //! Hard queries among more matches than the smallest budget of 250,000 codes.
 
-use liveshard_index::{get_row_as_id, try_find_candidates};
+use liveshard_index::{compute_scan_effort, get_row_as_id, try_find_candidates};
 use liveshard_model::SearchEffort;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -84,6 +84,20 @@ fn budget_grows_for_vectors_without_structure() {
     let dataset = generate_dataset(Distribution::Uniform, Distance::Euclid, VECTOR_COUNT, 128);
     let fixture = Fixture::new(dataset, TRAINED_COUNT);
     fixture.assert_default_recall(&fixture.all_ids, 10);
+}
+
+#[test]
+fn scan_of_more_codes_than_the_queue_holds_gives_the_same_results_on_each_replica() {
+    let dataset = generate_distant_queries();
+    let codebook = train_on_prefix(&dataset, TRAINED_COUNT);
+    let vectors = encode_vectors(&dataset, &codebook);
+    let [expected, actual] = [1, 5].map(|segment_count| {
+        let mut replica = Replica::new(&vectors, 0, segment_count);
+        replica.effort = compute_scan_effort(VECTOR_COUNT as u64, DIMENSION);
+        replica.search_queries(&dataset, &codebook, 100, 1)
+    });
+    let pairs = actual.iter().zip(&expected);
+    assert_eq!(pairs.filter(|(left, right)| left != right).count(), 0);
 }
 
 #[test]

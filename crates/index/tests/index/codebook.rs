@@ -154,3 +154,21 @@ fn sample_memory_is_bounded() {
     let sample = TrainingSample::new(params, 2_000_000_000, 1);
     assert!(sample.get_target_count() * params.dimension <= 1 << 30);
 }
+
+#[test]
+fn zero_vectors_are_no_drift_under_their_own_cosine_codebook() {
+    let mut vectors = generate_vectors(Distribution::Duplicates, 20_000, 32, 1);
+    for (index, vector) in vectors.iter_mut().enumerate() {
+        let is_zero = index % 10 == 0;
+        (vector.iter_mut()).for_each(|value| *value = if is_zero { 0.0 } else { *value + 1.0 });
+    }
+    let dataset = Dataset::new(Distance::Cosine, vectors, 0);
+    let codebook = train_on_prefix(&dataset, 20_000);
+    for sample in dataset
+        .vectors
+        .chunks_exact(liveshard_index::DRIFT_SAMPLE_SIZE)
+        .take(10)
+    {
+        assert!(!codebook.has_drifted(&sample.concat()));
+    }
+}

@@ -1,7 +1,7 @@
 //! Data that the codebook or the codes describe badly may cost time, but not recall.
 
 use liveshard_index::CandidateRequest;
-use liveshard_model::SearchEffort;
+use liveshard_model::{ProbeBudget, ProbeRound, SearchEffort};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -202,6 +202,37 @@ fn a_single_close_match_in_another_cluster_is_found() {
             );
         }
     }
+}
+
+#[test]
+fn a_single_close_match_is_found_among_more_codes_than_the_smallest_budget() {
+    assert_close_matches_are_found(400_000, SearchEffort::Default);
+}
+
+/// See `journal/bugs/search/single-close-match.md`.
+#[test]
+#[should_panic(expected = "close matches")]
+fn a_single_close_match_is_found_under_a_probe_budget() {
+    let budget = ProbeBudget {
+        list_count: 48,
+        round: ProbeRound::All,
+    };
+    assert_close_matches_are_found(100_000, SearchEffort::Budgeted(100, budget));
+}
+
+fn assert_close_matches_are_found(vector_count: usize, effort: SearchEffort) {
+    const MATCH_COUNT: usize = 30;
+    let centers = generate_noise(40, 128, 1.0, 1);
+    let noise = generate_noise(vector_count, 128, 1.5, 2);
+    let other_centers = [&centers[1..], &centers[..1]].concat();
+    let queries = add_centers(noise[..MATCH_COUNT].into(), &other_centers);
+    let vectors = [add_centers(noise, &centers), queries].concat();
+    let fixture = Fixture::new(Dataset::new(Distance::Cosine, vectors, MATCH_COUNT), 30_000);
+    let results = fixture.search_queries(&fixture.all_ids, 10, effort);
+    let found_count = (results.iter().zip(0..))
+        .filter(|(ids, id)| ids.contains(id))
+        .count();
+    assert_eq!(found_count, MATCH_COUNT, "close matches");
 }
 
 /// Appends one vector per query, which is its best match and otherwise resembles a random vector.

@@ -21,7 +21,11 @@ fn serialized_plan_of_any_length_replaces_the_query() {
         };
         let plans = Vec::from_iter(fixture.dataset.queries.iter().flat_map(|query| {
             [0, 30, 2_000].map(|list_count| {
-                let bytes = postcard::to_stdvec(&codebook.plan_list_count(query, list_count));
+                let bytes = postcard::to_stdvec(&codebook.plan_list_count(
+                    query,
+                    list_count,
+                    liveshard_model::ClusterVersion::LATEST,
+                ));
                 (
                     query,
                     postcard::from_bytes::<ProbePlan>(&bytes.unwrap()).unwrap(),

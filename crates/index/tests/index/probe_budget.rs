@@ -150,7 +150,8 @@ fn query_far_from_all_centroids_continues_with_the_converging_round() {
             u64::MAX,
         );
         let estimates = found.unwrap().into_iter().filter_map(|found| found.1);
-        choose_next_round(ProbeRound::First, estimates, 10) == Some(ProbeRound::Converging)
+        choose_next_round(ProbeRound::First, estimates, 10, request.cluster_version)
+            == Some(ProbeRound::Converging)
     };
     let converging_count = fixture.dataset.queries.iter().filter(is_converging).count();
     assert!(

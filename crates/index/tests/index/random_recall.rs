@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use liveshard_index::{LazyFilter, compute_score, get_row_as_id, try_find_candidates};
+use liveshard_index::{
+    CandidateRequest, LazyFilter, compute_score, get_row_as_id, try_find_candidates,
+};
+use liveshard_model::{ProbeBudget, ProbeRound, SearchEffort};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -31,10 +34,33 @@ fn generate_outliers(vectors: &[Vec<f32>], seed: u64) -> Vec<Vec<f32>> {
     vectors.iter().step_by(2).map(generate_outlier).collect()
 }
 
+fn create_effort(list_count: u32, round: ProbeRound) -> SearchEffort {
+    SearchEffort::Budgeted(100, ProbeBudget { list_count, round })
+}
+
+/// Returns the first probe budget of a collection: six times the lists that stored vectors need.
+fn calibrate_first_budget(fixture: &mut Fixture) -> u32 {
+    let vectors = &fixture.dataset.vectors;
+    let step = vectors.len() / QUERIES_PER_KIND;
+    fixture.dataset.queries = vectors.iter().step_by(step).cloned().collect();
+    let (dataset, ids) = (&fixture.dataset, &fixture.all_ids);
+    let thresholds = dataset.find_thresholds(&dataset.queries, ids, LIMIT);
+    let is_sufficient = |&list_count: &u32| {
+        let results =
+            fixture.search_queries(ids, LIMIT, create_effort(list_count, ProbeRound::First));
+        dataset.compute_recall(&results, &thresholds, LIMIT) >= MIN_RECALL
+    };
+    6 * (3..12)
+        .map(|exponent| 1 << exponent)
+        .find(is_sufficient)
+        .unwrap_or(1 << 12)
+}
+
 /// Returns the candidate ids of each query, for each way in which a node applies a filter.
 fn search_with_each_plan(
     fixture: &Fixture,
     matching_ids: &[usize],
+    list_count: Option<u32>,
 ) -> [(&'static str, Vec<Vec<usize>>); 3] {
     let Fixture {
         codebook, index, ..
@@ -49,14 +75,19 @@ fn search_with_each_plan(
         materialization_cost_ns: 1_000_000,
         selectivity: matching_ids.len() as f32 / fixture.all_ids.len() as f32,
     };
+    let [lone_effort, coordinated_effort] = [ProbeRound::All, ProbeRound::First]
+        .map(|round| list_count.map_or(SearchEffort::Default, |count| create_effort(count, round)));
     let plans = [
-        ("1 node", 1, false),
-        ("4 nodes", 4, false),
-        ("lazy filter", 1, true),
+        ("1 node", 1, false, coordinated_effort),
+        ("4 nodes", 4, false, coordinated_effort),
+        ("lazy filter", 1, true, lone_effort),
     ];
-    plans.map(|(name, node_count, is_lazy)| {
+    plans.map(|(name, node_count, is_lazy, effort)| {
         let search_query = |query: &Vec<f32>| {
-            let request = create_request(query, LIMIT);
+            let request = CandidateRequest {
+                effort,
+                ..create_request(query, LIMIT)
+            };
             let search_lazily = || {
                 let (shards, filter) = (&unfiltered_shards, Some(filter));
                 try_find_candidates(codebook, &request, shards, &get_row_as_id, filter, u64::MAX)
@@ -89,7 +120,7 @@ fn list_missed_ids(fixture: &Fixture, ids: Range<usize>) -> Vec<usize> {
         .collect()
 }
 
-fn list_violations(scenario: &Scenario) -> Vec<String> {
+fn list_violations(scenario: &Scenario, has_budget: bool) -> Vec<String> {
     let collection = scenario.generate_collection(QUERIES_PER_KIND);
     let (mut dataset, categories) = (collection.dataset, collection.category_indexes);
     dataset
@@ -99,6 +130,7 @@ fn list_violations(scenario: &Scenario) -> Vec<String> {
     queries.extend(generate_outliers(&queries, 2));
     let mut fixture = Fixture::new(dataset, scenario.get_trained_count());
 
+    let list_count = has_budget.then(|| calibrate_first_budget(&mut fixture));
     let mut violations = Vec::new();
     let vector_count = fixture.all_ids.len();
     let missed_ids = list_missed_ids(&fixture, vector_count - 2 * QUERIES_PER_KIND..vector_count);
@@ -121,7 +153,7 @@ fn list_violations(scenario: &Scenario) -> Vec<String> {
         for (query_kind, queries) in QUERY_KINDS.iter().zip(queries.chunks(QUERIES_PER_KIND)) {
             fixture.dataset.queries = queries.into();
             let thresholds = fixture.dataset.find_thresholds(queries, &ids, LIMIT);
-            for (plan_name, results) in search_with_each_plan(&fixture, &ids) {
+            for (plan_name, results) in search_with_each_plan(&fixture, &ids, list_count) {
                 let recall = fixture.dataset.compute_recall(&results, &thresholds, LIMIT);
                 if recall < MIN_RECALL {
                     violations.push(format!(
@@ -136,7 +168,14 @@ fn list_violations(scenario: &Scenario) -> Vec<String> {
 
 fn assert_recall(scenarios: impl IntoIterator<Item = Scenario>) {
     for scenario in scenarios {
-        let violations = list_violations(&scenario);
+        let violations = list_violations(&scenario, false);
+        assert!(violations.is_empty(), "{scenario:?}: {violations:#?}");
+    }
+}
+
+fn assert_budgeted_recall(seeds: &[u64]) {
+    for scenario in seeds.iter().copied().map(Scenario::from_seed) {
+        let violations = list_violations(&scenario, true);
         assert!(violations.is_empty(), "{scenario:?}: {violations:#?}");
     }
 }
@@ -199,6 +238,25 @@ fn recall_holds_for_distant_clusters_of_almost_equal_vectors() {
         seed,
         ..Scenario::from_seed(2050)
     }));
+}
+
+#[test]
+fn recall_holds_under_a_probe_budget() {
+    assert_budgeted_recall(&[10, 27, 9, 249]);
+}
+
+/// See `journal/bugs/search/recall-under-a-probe-budget.md`.
+#[test]
+#[should_panic(expected = "for queries of no category")]
+fn recall_holds_for_unrelated_queries_under_a_probe_budget() {
+    assert_budgeted_recall(&[14]);
+}
+
+/// Likewise.
+#[test]
+#[should_panic(expected = "among category 1 and 1% of the others, lazy filter")]
+fn recall_holds_for_a_lazy_filter_on_an_untrained_topic_under_a_probe_budget() {
+    assert_budgeted_recall(&[316]);
 }
 
 #[test]

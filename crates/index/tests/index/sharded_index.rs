@@ -94,8 +94,14 @@ pub fn find_candidates_on_nodes(
             }
         }
         let round = request.effort.get_round();
-        match round.and_then(|round| choose_next_round(round, estimates.into_iter(), request.limit))
-        {
+        match round.and_then(|round| {
+            choose_next_round(
+                round,
+                estimates.into_iter(),
+                request.limit,
+                request.cluster_version,
+            )
+        }) {
             Some(round) => request.effort.set_round(round),
             None => return candidates,
         }

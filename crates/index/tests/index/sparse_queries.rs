@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use liveshard_index::{get_row_as_id, try_find_candidates};
-use rand::{Rng, SeedableRng};
+use liveshard_model::ClusterVersion;
+use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
@@ -76,17 +77,50 @@ fn small_values_in_place_of_zeros_do_not_lower_the_recall() {
 }
 
 #[test]
-fn noise_of_a_hundredth_of_a_term_does_not_lower_the_recall() {
-    let [vectors, queries] =
-        [(20_000, 6, 1.0), (QUERY_COUNT, 2, 0.0)].map(|(count, term_count, exponent)| {
-            add_noise(
-                generate_term_vectors(count, 512, term_count, exponent),
-                -0.01..=0.01,
-            )
+fn noise_of_up_to_a_tenth_of_a_term_does_not_lower_the_recall() {
+    for (distance, vector_count, dimension, noise) in [
+        (Distance::Cosine, 20_000, 512, 0.01),
+        (Distance::Cosine, 20_000, 512, 0.03),
+        (Distance::Cosine, 20_000, 512, 0.05),
+        (Distance::Cosine, 20_000, 512, 0.075),
+        (Distance::Euclid, 30_000, 768, 0.03),
+        (Distance::Euclid, 30_000, 768, 0.06),
+    ] {
+        let inputs = [(vector_count, 6, 1.0), (QUERY_COUNT, 2, 0.0)];
+        let vectors = inputs.map(|(count, term_count, exponent)| {
+            let vectors = generate_term_vectors(count, dimension, term_count, exponent);
+            add_noise(vectors, -noise..=noise)
         });
-    let dataset = Dataset::new(Distance::Cosine, [vectors, queries].concat(), QUERY_COUNT);
-    let fixture = Fixture::new(dataset, 20_000);
-    fixture.assert_default_recall(&fixture.all_ids, 10);
+        let fixture = Fixture::new(
+            Dataset::new(distance, vectors.concat(), QUERY_COUNT),
+            vector_count,
+        );
+        fixture.assert_default_recall(&fixture.all_ids, 10);
+    }
+}
+
+/// The plans differ only in whether the query scans.
+#[test]
+fn rule_for_noisy_terms_applies_to_no_dense_query() {
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    // The spectrum of each cluster decays along its own order of the coordinates.
+    let scales = Vec::from_iter((0..50).map(|_| {
+        let mut scales = Vec::from_iter((4..260).map(|rank| (rank as f32).recip()));
+        scales.shuffle(random);
+        scales
+    }));
+    let mut vectors = generate_vectors(Distribution::Uniform, 22_000, 256, 7);
+    for (vector, scales) in vectors.iter_mut().zip(scales.iter().cycle()) {
+        (vector.iter_mut().zip(scales)).for_each(|(value, scale)| *value *= scale);
+    }
+    let dataset = Dataset::new(Distance::Cosine, vectors, 2_000);
+    let codebook = train_on_prefix(&dataset, 20_000);
+    for query in &dataset.queries {
+        let [expected, actual] = [ClusterVersion::V4, ClusterVersion::V5].map(|version| {
+            postcard::to_stdvec(&codebook.plan_list_count(query, 0, version)).unwrap()
+        });
+        assert!(actual == expected);
+    }
 }
 
 #[test]

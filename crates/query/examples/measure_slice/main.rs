@@ -197,7 +197,11 @@ async fn main() -> Result<()> {
     let neighbors = (cache.load_value(&format!("neighbors-{}", ids.end), search)).await?;
     let queries =
         (vectors.par_chunks(PARAMS.dimension).zip(neighbors)).map(|(vector, neighbors)| {
-            let plan = (codebook.get_codebook()).plan_list_count(vector, PLANNED_LIST_COUNT);
+            let plan = (codebook.get_codebook()).plan_list_count(
+                vector,
+                PLANNED_LIST_COUNT,
+                liveshard_model::ClusterVersion::LATEST,
+            );
             Query {
                 vector,
                 plan: Arc::new((codebook.get_hash(), plan)),

@@ -36,8 +36,8 @@ pub struct PageMerge {
     /// They cover each shard once. Empty if all shards must be scanned.
     parts: Vec<Part>,
     round_count: usize,
-    /// A coordinator of release 0.4.0 never resets `round_count`, so this is false below cluster version 5.
-    resets_round_count: bool,
+    /// Below version 5, the rounds are those of a coordinator of release 0.4.0.
+    cluster_version: ClusterVersion,
     planner: Option<Box<dyn RoundPlanner>>,
     /// That of `probe_plan`, in its first scan of all shards.
     plan_usage: Option<PlanUsage>,
@@ -119,7 +119,7 @@ impl PageMerge {
             probe_plan,
             parts: Vec::new(),
             round_count: 0,
-            resets_round_count: cluster_version >= ClusterVersion::V5,
+            cluster_version,
             planner: None,
             plan_usage: Some(PlanUsage::default()),
             hits: None,
@@ -189,7 +189,12 @@ impl PageMerge {
                 (self.iterate_candidates(index)).filter_map(|(_, found)| found.estimate);
             Some((
                 index,
-                choose_next_round(ranking.round?, estimates, ranking.depth)?,
+                choose_next_round(
+                    ranking.round?,
+                    estimates,
+                    ranking.depth,
+                    self.cluster_version,
+                )?,
             ))
         }));
         if let Some(&(_, round)) = next_rounds.last()
@@ -207,7 +212,7 @@ impl PageMerge {
     /// Discards all candidates, after a ranking has advanced to a further probe round or to an exhaustive one.
     fn restart_scans(&mut self) {
         self.parts.clear();
-        if self.resets_round_count {
+        if self.cluster_version >= ClusterVersion::V5 {
             self.round_count = 1;
         }
     }

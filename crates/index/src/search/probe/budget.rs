@@ -113,6 +113,11 @@ impl Prober<'_, '_> {
         Ok(ProbeOutcome::Complete)
     }
 
+    /// The lists of one step.
+    pub(super) fn count_step_lists(&self) -> usize {
+        MIN_STEP_LIST_COUNT.max((STEP_ENTRY_COUNT / self.get_entries_per_list()) as usize)
+    }
+
     /// The mean number of live entries of a list.
     pub(super) fn get_entries_per_list(&self) -> f32 {
         2.0 * self.scanner.sources.row_count as f32 / self.scanner.codebook.get_list_count() as f32

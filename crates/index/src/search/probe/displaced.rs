@@ -3,9 +3,7 @@
 //! hold many more matches than the search scans. So the search starts over, ranks only the lists that
 //! have matches, and counts their codes. See `journal/decisions/displaced-searches.md`.
 
-use super::budget::{
-    BUDGET_GROWTH_FACTOR, MAX_FINAL_LATE_RATIO, MIN_STEP_LIST_COUNT, STEP_ENTRY_COUNT,
-};
+use super::budget::{BUDGET_GROWTH_FACTOR, MAX_FINAL_LATE_RATIO, MIN_STEP_LIST_COUNT};
 use super::planned::{MAX_CODE_FACTOR, MIN_CODE_FRACTION, count_planned_codes};
 use super::{AbandonReason, Neighborhood, ProbeOutcome, Prober, Scanner};
 use crate::centroids::ScoredList;
@@ -140,7 +138,7 @@ impl Prober<'_, '_> {
         self.is_planned = true;
         let list_count = codebook.get_list_count() as f32;
         let entries_per_list = self.get_entries_per_list();
-        let max_step_count = MIN_STEP_LIST_COUNT.max((STEP_ENTRY_COUNT / entries_per_list) as _);
+        let max_step_count = self.count_step_lists();
         let mut min_code_count = self.count_budgeted_codes(budget, entries_per_list);
         let mut lists = MatchingLists {
             ranker: ListRanker::new(&codebook.table, query),
@@ -240,6 +238,8 @@ impl Prober<'_, '_> {
 
     /// Whether the best rows are in arbitrary lists, so that no late row reveals the missing ones.
     fn has_distant_rows(&mut self) -> bool {
-        self.choose_budget_factor(&Neighborhood::new(self.scanner), 1.0) > 1.0
+        let distortion = Neighborhood::new(self.scanner).compute_ordinary_distortion();
+        self.compute_distortion_factor(distortion) > 1.0
+            || !(self.centroid_range).is_order_significant(self.scanner.pool.sample_deviation)
     }
 }

@@ -1,7 +1,7 @@
 //! Probes the lists that the collection's budget assigns to a query.
 //! See `journal/decisions/probe-budget.md`.
 
-use liveshard_model::{ProbeBudget, ProbeRound};
+use liveshard_model::{ClusterVersion, ProbeBudget, ProbeRound};
 
 use super::budget::{MIN_CODE_BUDGET, MIN_STEP_LIST_COUNT, STEP_ENTRY_COUNT};
 use super::{AbandonReason, CodeBudget, Neighborhood, ProbeOutcome, Prober, Scanner};
@@ -75,6 +75,7 @@ pub fn choose_next_round(
     round: ProbeRound,
     estimates: impl Iterator<Item = ScoreEstimate>,
     limit: usize,
+    cluster_version: ClusterVersion,
 ) -> Option<ProbeRound> {
     let mut rows = Vec::from_iter(estimates.map(|row| (row.score, row.is_late, row.is_distant)));
     rows.sort_unstable_by(|left, right| {
@@ -88,7 +89,13 @@ pub fn choose_next_round(
                 >= min_fraction * row_count as f32
         });
     rows.truncate(limit);
-    let is_distant = 2 * rows.iter().filter(|row| row.2).count() > rows.len();
+    // Each group judges its own rows, and one with few of the best may not see that they are distant.
+    let distant_divisor = if cluster_version >= ClusterVersion::V5 {
+        4
+    } else {
+        2
+    };
+    let is_distant = distant_divisor * rows.iter().filter(|row| row.2).count() > rows.len();
     match round {
         ProbeRound::Converging => None,
         _ if is_distant => Some(ProbeRound::Converging),
@@ -186,7 +193,7 @@ impl Prober<'_, '_> {
         let list_count = self.scanner.codebook.get_list_count();
         let entries_per_list = self.get_entries_per_list();
         let base_count = self.count_base_lists(budget, effort_factor, row_share);
-        let max_step_count = MIN_STEP_LIST_COUNT.max((STEP_ENTRY_COUNT / entries_per_list) as _);
+        let max_step_count = self.count_step_lists();
 
         let may_converge = row_share >= MIN_CONVERGING_SHARE && budget.round != ProbeRound::Second;
         let mut is_displaced = false;
