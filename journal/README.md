@@ -13,7 +13,9 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 ## decisions
 
+- [Analyzer versions](decisions/analyzer-versions.md)
 - [Application features](decisions/application-features.md)
+- [The histories of an archive](decisions/archive-histories.md)
 - [The backup store](decisions/backup-store.md)
 - [The baseline](decisions/baseline.md)
 - [How the benchmark measures and checks](decisions/benchmark-method.md)
@@ -23,6 +25,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [One class of bulk CPU work](decisions/bulk-cpu-class.md)
 - [Bulk I/O pacing](decisions/bulk-io-pacing.md)
 - [The duration of CI](decisions/ci-duration.md)
+- [The cluster's time](decisions/cluster-clock.md)
 - [A budget of codes for hard queries](decisions/code-budget.md)
 - [Training, distributing and replacing codebooks](decisions/codebook-lifecycle.md)
 - [Compact probe plans, and the cost of a part](decisions/compact-plans.md)
@@ -36,6 +39,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Checkpoints and restores in the disk account](decisions/disk-account.md)
 - [One disk cost model](decisions/disk-cost-model.md)
 - [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
+- [Searches whose filter excludes the neighborhood of the query](decisions/displaced-searches.md)
 - [Rebuild figures of earlier releases](decisions/earlier-rebuild-figures.md)
 - [Extensible formats for shard data](decisions/extensible-data-formats.md)
 - [Defects found by the scripted fault tests](decisions/failure-catalog.md)
@@ -59,6 +63,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Recovering without a majority](decisions/majority-loss.md)
 - [Membership and delivery of the shard map](decisions/membership.md)
 - [One memory account per node](decisions/memory-account.md)
+- [Memory that others cause, and a backstop that needs no estimate](decisions/memory-backstop.md)
 - [Memory per point](decisions/memory.md)
 - [The metadata group survives a rack and one more node](decisions/metadata-group-size.md)
 - [A migration pass with a filter](decisions/migration-filter.md)
@@ -99,6 +104,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Queries with few nonzero coordinates had a recall of 0.86](decisions/recall-of-sparse-queries.md)
 - [Waiting for records that are not cached](decisions/record-reads.md)
 - [Each metadata recovery has a random id](decisions/recovery-history.md)
+- [Client-visible limits that stay](decisions/remaining-client-differences.md)
 - [Health includes lag](decisions/replica-lag.md)
 - [Replica placement](decisions/replica-placement.md)
 - [The cutover of a new replica](decisions/replica-warm-up.md)
@@ -140,6 +146,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Projecting high-dimensional vectors](decisions/vector-projection.md)
 - [Recall for rare topics and unrelated queries](decisions/vector-rare-topics.md)
 - [How many lists to probe and how many rows to rescore](decisions/vector-search-effort.md)
+- [A copy is given up only beside verified ones](decisions/verified-copies.md)
 - [The cost of a search outside the index](decisions/wakeups.md)
 - [The shared write-ahead log](decisions/wal.md)
 - [Lowering the cost of a write](decisions/write-cost.md)
@@ -147,19 +154,35 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 ## bugs/api
 
+- [`filter_max_conditions` counted groups](bugs/api/condition-limit-counted-groups.md)
+- [An empty `quantization_config` broke descriptions](bugs/api/empty-quantization-broke-descriptions.md)
+- [An empty `should` inside `nested` deleted points that Qdrant keeps](bugs/api/empty-should-inside-nested.md)
 - [Errors of expensive gRPC requests arrived as `UNKNOWN`](bugs/api/grpc-error-status.md)
+- [A language code broke the description of its collection](bugs/api/language-code-broke-descriptions.md)
 - [A very long `--header-timeout` ended the node](bugs/api/long-duration-ended-node.md)
 - [Open files, an unwritable log and SIGHUP](bugs/api/process-limits.md)
 - [A rack named `Rack #1` prevented the upgrade](bugs/api/rack-names-with-a-number-sign.md)
+- [REST could not remove the unnamed vector](bugs/api/rest-kept-the-unnamed-vector.md)
+- [The size limits of strict mode failed healthy shards, and missed concurrent writes](bugs/api/size-limits-of-strict-mode.md)
+- [An update could not remove a name's strict-mode limit](bugs/api/strict-update-kept-removed-limits.md)
 - [Unread HTTP/2 responses held the memory budget](bugs/api/unread-http2-responses.md)
 
 ## bugs/backups
 
+- [The listing of a week's archive ended a node](bugs/backups/archive-listing-exhausted-memory.md)
+- [A node with a stale map restored an alias's former collection](bugs/backups/archive-stale-map.md)
+- [A replay applied archived entries without validation](bugs/backups/archived-entries-were-not-validated.md)
 - [A deletion removed the files of another backup](bugs/backups/backup-deletion-trusted-a-listing.md)
 - [A backup of a collection that was being restored was complete and empty](bugs/backups/backup-of-a-running-restore.md)
 - [A backup reused an object that had failed verification](bugs/backups/backup-reused-damaged-object.md)
 - [A complete backup shared objects whose damage no read had recorded](bugs/backups/backup-shared-unread-damage.md)
+- [The runbook for a bad feed restored the wrong time, and wrote to the wrong point](bugs/backups/bad-feed-runbook.md)
+- [A jump of the clock deleted the retained backups](bugs/backups/clock-jump-expired-backups.md)
 - [A coordinator deleted its complete backup](bugs/backups/complete-backup-deleted-itself.md)
+- [A copy of a cluster changed the original's restores, and expired its backups](bugs/backups/copied-cluster-forked-the-archive.md)
+- [Only a restore found a corrupt segment](bugs/backups/corrupt-segment-was-not-detected.md)
+- [A damaged backup failed restores that an intact one covered](bugs/backups/damaged-backup-hid-an-intact-one.md)
+- [The deletion of a collection with many shards lost its last writes](bugs/backups/deletion-outran-the-archive.md)
 - [A drain ignored a running restore, and its removal aborted it](bugs/backups/drains-during-restores.md)
 - [A backup that failed while it stored its plan was never deleted](bugs/backups/failed-backup-stayed-incomplete.md)
 - [A forged codebook in a snapshot lowered recall](bugs/backups/forged-codebook.md)
@@ -173,12 +196,18 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A shard upload replaced an index that was created while it ran](bugs/backups/index-created-during-upload.md)
 - [The end of a restore undid the deletion of a payload index](bugs/backups/index-deleted-during-restore.md)
 - [The first write to a restored shard logged its large filter for every batch](bugs/backups/large-filter-after-restore.md)
+- [`latest` from a running cluster's directory store restored an old state](bugs/backups/latest-missed-an-idle-segment.md)
+- [`latest` restored a deleted collection](bugs/backups/latest-restored-a-deleted-collection.md)
 - [A live restore behind an aborted move made its shard depend on one rack](bugs/backups/live-restore-behind-aborted-move.md)
 - [A restore into a live shard left two of four replicas in one rack](bugs/backups/live-restore-broke-rack-tolerance.md)
 - [A restore reverted a completed move](bugs/backups/moves-during-a-restore.md)
+- [After a return to disk images, the time of the loss had the images' data](bugs/backups/old-disks-hid-a-gap.md)
+- [One node without the store stopped all scheduled backups](bugs/backups/one-node-without-the-store.md)
 - [One faulty replica failed or hung all backups and snapshots](bugs/backups/one-replica-failed-backups.md)
+- [One lost response or unreadable summary failed backups](bugs/backups/one-store-fault-failed-backups.md)
 - [An overlong backup name was reported as a failure of the store](bugs/backups/overlong-backup-name.md)
 - [A collection's own backup skipped the check of its indexes](bugs/backups/own-backup-with-conflicting-index.md)
+- [A retention that was raised during a backup did not stop the expiry](bugs/backups/raised-retention-was-ignored.md)
 - [A restore erased writes that were acknowledged after a recovery of its shard](bugs/backups/recovery-during-restore.md)
 - [A rejected write blocked a shard restore](bugs/backups/rejected-write-blocked-restore.md)
 - [The removal of a drained node destroyed snapshots](bugs/backups/removal-destroyed-snapshots.md)
@@ -200,8 +229,10 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A backup failed after 2 s of an S3 outage](bugs/backups/s3-closed-connections.md)
 - [A rejoin made intact snapshots unreadable](bugs/backups/snapshots-after-a-rejoin.md)
 - [Snapshots were not scrubbed](bugs/backups/snapshots-were-not-scrubbed.md)
+- [A split during an outage of the store left a gap](bugs/backups/split-retired-unarchived-parents.md)
 - [A snapshot upload was buffered without a limit](bugs/backups/upload-buffer.md)
 - [A restore undid acknowledged writes by filter](bugs/backups/writes-during-restores.md)
+- [One wrong clock made restores return another time](bugs/backups/wrong-clock-restored-another-time.md)
 
 ## bugs/catalog
 
@@ -214,11 +245,14 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A waiter saw an older map after a newer one](bugs/catalog/map-seen-out-of-order.md)
 - [Members served an old name from a removed node](bugs/catalog/members-serve-old-name.md)
 - [An isolated node reported old collections and aliases as current](bugs/catalog/outdated-catalog-answers.md)
+- [The lost replica of a recovered shard served an old alias](bugs/catalog/recovered-shard-served-old-alias.md)
+- [A metadata recovery deleted the vectors of an added name](bugs/catalog/recovery-deleted-added-vectors.md)
 - [A node that was removed in isolation served an old name](bugs/catalog/removed-node-serves-old-name.md)
 - [Index requests that changed nothing kept writes and lookups from ending](bugs/catalog/repeated-index-requests.md)
 - [A node with an older map applied the rules of a replaced payload index](bugs/catalog/stale-payload-schema.md)
 - [Limits that applied to a request, and not to its result](bugs/catalog/unbounded-catalog-growth.md)
 - [Collection metadata rounded large integers](bugs/catalog/unsigned-collection-metadata.md)
+- [A committed metadata command could stop every voter](bugs/catalog/violated-invariant-stopped-voters.md)
 
 ## bugs/disk-space
 
@@ -235,7 +269,9 @@ After you add an entry, run `python3 tools/index_journal.py`.
 ## bugs/membership
 
 - [An abandoned join forked the shard map](bugs/membership/abandoned-join-forks-map.md)
+- [Both sides of a partition wrote after a removal](bugs/membership/both-sides-wrote-after-removal.md)
 - [Two joins replaced a majority of the metadata voters](bugs/membership/concurrent-joins-took-metadata-majority.md)
+- [The decision of a voter change was only in the log of the voter that it removed](bugs/membership/decision-only-in-removed-log.md)
 - [A data directory without the file `node` was taken as empty](bugs/membership/directory-without-identity.md)
 - [A node that was down during an announcement forked the shard map](bugs/membership/down-node-forks-map.md)
 - [`drain` reported success for a node that had been replaced](bugs/membership/drain-of-a-replaced-node.md)
@@ -254,12 +290,17 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A learner hid the wait for a lost voter](bugs/membership/learner-hid-awaited-voter.md)
 - [A join that was logged but not cached was refused forever](bugs/membership/logged-join-refused-forever.md)
 - [A minority acknowledged writes for two seconds](bugs/membership/minority-acknowledged-writes.md)
+- [A minority applied a drain](bugs/membership/minority-applied-drain.md)
 - [A partitioned node removed running nodes](bugs/membership/partitioned-node-removed-running-nodes.md)
+- [Four of five metadata voters ran, and elected nobody](bugs/membership/passive-log-blocked-election.md)
+- [A forced removal counted replicas with undiscovered damage](bugs/membership/removal-beside-latent-corruption.md)
+- [A forced removal was judged by the cached map](bugs/membership/removal-by-cached-map.md)
 - [A removal was checked before it was proposed, and not when it applied](bugs/membership/removal-checked-before-commit.md)
 - [Forced removals did not end the wait for two dead voters](bugs/membership/removal-of-two-dead-voters.md)
 - [Both sides of a split wrote after a restart](bugs/membership/restart-undid-a-majority-change.md)
 - [A returning node undid metadata changes](bugs/membership/returning-node-undid-metadata.md)
 - [A second cluster of several nodes kept serving](bugs/membership/second-cluster-of-several-nodes.md)
+- [`status` kept proposing a pending removal first](bugs/membership/status-repeated-pending-removal.md)
 - [A voter change that no cached map had hid the loss of the metadata majority](bugs/membership/voter-change-missing-from-cached-maps.md)
 - [Drained nodes kept the metadata majority](bugs/membership/votes-of-drained-nodes.md)
 
@@ -275,17 +316,28 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Delegated searches ended their delegate](bugs/memory/delegated-search-memory.md)
 - [Saving or loading a text index needed five times its memory](bugs/memory/field-file-memory.md)
 - [One query with a large filter ended a node](bugs/memory/filter-memory.md)
+- [Flushes queued behind merges and training, and some charges ended early](bugs/memory/flushes-behind-background-jobs.md)
 - [Hedges made a legal read exceed the memory limit per request](bugs/memory/hedged-read-memory.md)
+- [Idle connections ended a node far below `max_connections`](bugs/memory/idle-connection-memory.md)
 - [One write under a text index ended all replicas, and again at every start](bugs/memory/index-terms-exhausted-memory.md)
+- [Payload updates ended a node whose memory limit was lowered after its start](bugs/memory/lowered-memory-limit.md)
+- [The mean of large sparse vectors ended its coordinator](bugs/memory/mean-of-sparse-vectors.md)
 - [Steps with large texts ran one at a time](bugs/memory/measured-parsing-memory.md)
 - [One `order_by` scroll over an array field ended the node](bugs/memory/order-by-array-memory.md)
 - [Concurrent payload scans ended the node](bugs/memory/payload-scan-memory.md)
 - [A phrase on a large text ended all replicas, and again at every start](bugs/memory/phrase-exhausted-memory.md)
 - [Points can fill the memory of a node (open)](bugs/memory/points-fill-memory.md)
+- [A burst of upserts through many coordinators ended a leader, and then its successor](bugs/memory/queued-proposal-memory.md)
+- [The points that a node had missed ended it after its return](bugs/memory/returning-node-memory.md)
+- [A split by a large factor ended all nodes of its shard](bugs/memory/split-memory.md)
+- [Custom stop words made a small request end a node](bugs/memory/stop-words-in-each-condition.md)
 - [A training ended a node, and again at every start](bugs/memory/training-exhausted-memory.md)
+- [Filling a new vector name ended the node](bugs/memory/vector-backfill-memory.md)
 
 ## bugs/migration
 
+- [A filtered pass failed while points were added](bugs/migration/filtered-pass-failed-beside-insertions.md)
+- [A filtered pass unlocked an unequal copy](bugs/migration/filtered-pass-unlocked-an-unequal-copy.md)
 - [`migrate` wrote to Qdrant, and compared it with itself](bugs/migration/migration-did-not-identify-servers.md)
 - [A source in strict mode could not be migrated](bugs/migration/migration-from-strict-mode.md)
 - [`migrate` ignored `--shards` for an existing target](bugs/migration/migration-ignored-shard-count.md)
@@ -296,13 +348,16 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [`migrate` reverted the application's writes](bugs/migration/migration-reverted-foreign-writes.md)
 - [`migrate` changed a payload with the reserved key](bugs/migration/migration-rewrote-reserved-key.md)
 - [`migrate` rounded an integer that a replica held exactly](bugs/migration/migration-rounded-a-second-integer.md)
+- [`migrate` rounded vectors that only declared `float16`](bugs/migration/migration-rounded-float32-vectors.md)
 - [`migrate` refused the target that it had just created](bugs/migration/migration-without-state-file.md)
+- [A list of one stop word language blocked later passes](bugs/migration/stop-words-blocked-later-passes.md)
 
 ## bugs/monitoring
 
 - [The example alerts misreported an isolated node](bugs/monitoring/alerts-of-an-isolated-node.md)
 - [The console showed an outage as good service](bugs/monitoring/console-hides-failures.md)
 - [`status` was `Healthy` while one rack had a shard's majority](bugs/monitoring/healthy-status-hid-a-shared-rack.md)
+- [An isolated node reported a running split as completed](bugs/monitoring/isolated-node-reported-no-split.md)
 - [A node without its disk was ready before its replicas were rebuilt](bugs/monitoring/readiness-after-disk-loss.md)
 - [A rebuild that always failed kept a node unready](bugs/monitoring/readiness-beside-failing-rebuild.md)
 - [`status` counts a shard that waits for its witness as available](bugs/monitoring/status-hides-wait-for-witness.md)
@@ -328,6 +383,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A recovered copy of a data directory made the running originals exit](bugs/recovery/recovered-copy-removes-originals.md)
 - [A survivor kept following its lost leader after `recover shard`](bugs/recovery/recovery-during-catch-up.md)
 - [`recover shard` preferred an uncommitted term](bugs/recovery/recovery-from-uncommitted-term.md)
+- [A recovery emptied shards whose parent a survivor had](bugs/recovery/recovery-ignored-retired-parent.md)
 - [A metadata recovery replayed an overwritten deletion](bugs/recovery/recovery-replayed-overwritten-command.md)
 - [A metadata recovery reused the versions and ids of a skip](bugs/recovery/recovery-reused-skipped-versions.md)
 - [A metadata recovery undid an acknowledged deletion](bugs/recovery/recovery-undid-deletion.md)
@@ -340,8 +396,10 @@ After you add an entry, run `python3 tools/index_journal.py`.
 ## bugs/rollback-detection
 
 - [`--assume-current-disk` violated a recorded fence](bugs/rollback-detection/assumed-disk-ignores-fences.md)
+- [With five or more voters, old disks accepted a deposed leader](bugs/rollback-detection/deposed-leader-admitted-old-disks.md)
 - [A forgotten drop erased the evidence of a truncation](bugs/rollback-detection/forgotten-drop-lost-its-evidence.md)
 - [A forgotten transfer cost a node its only replicas](bugs/rollback-detection/forgotten-transfer-lost-only-replica.md)
+- [Founders without another node in `--join` served an old disk](bugs/rollback-detection/founder-without-join-addresses.md)
 - [A late rejection discarded a replica that its fence had made safe](bugs/rollback-detection/late-rejection-after-fence.md)
 - [A late rejection of an old disk cost a node its only replicas](bugs/rollback-detection/late-rejection-lost-only-replica.md)
 - [A peer that had missed a stamp never received it](bugs/rollback-detection/missed-stamp-announcement.md)
@@ -355,24 +413,34 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A second orderly reboot recorded no witnessed stop](bugs/rollback-detection/second-reboot.md)
 - [A rolled-back sole voter ignored the target of its transfer](bugs/rollback-detection/sole-voter-forgets-transfer.md)
 - [Old and empty disks that no node can detect](bugs/rollback-detection/undetectable-old-disks.md)
+- [A removal ended the wait of an old disk](bugs/rollback-detection/undetected-rollback-after-removal.md)
 
 ## bugs/search
 
+- [Stop words with a diacritic were kept](bugs/search/accented-stop-words-were-kept.md)
 - [Facets of an array field stalled the searches of other collections](bugs/search/array-facet-cost.md)
 - [A burst of exact searches ended a node](bugs/search/burst-of-exact-searches.md)
 - [`dbsf` discarded the scores of an `mmr` prefetch](bugs/search/dbsf-over-mmr.md)
 - [Deleted rows made replicas return different hits](bugs/search/deleted-rows-and-replica-results.md)
 - [Searches by many examples had a fixed number of candidates](bugs/search/discovery-recall.md)
+- [A filtered search returned no hits although millions of points matched](bugs/search/distant-filter-without-hits.md)
 - [A dot product search missed a point's own vector](bugs/search/dot-search-missed-own-vector.md)
 - [An expired read kept running, and blocked large requests](bugs/search/expired-read-keeps-running.md)
 - [A read waited for a hung disk after its hedge had failed](bugs/search/failed-hedge.md)
 - [A result of 84 MB counted as 512 MiB](bugs/search/first-page-size.md)
 - [The hits of a formula kept the `order_value` of a prefetch](bugs/search/formula-kept-order-value.md)
 - [A fusion ranked a point by its worst position](bugs/search/fusion-of-repeated-points.md)
+- [A grouped query capped a formula between another formula and a fusion](bugs/search/grouped-nested-formula.md)
 - [A grouped query with a prefetch returned no groups](bugs/search/grouped-prefetch-without-keys.md)
+- [`idf` counted empty vectors](bugs/search/idf-counted-empty-vectors.md)
 - [A rare search took eight round trips](bugs/search/joined-search-round-trips.md)
+- [A probe budget shifted the pages of a green collection seconds after its last write](bugs/search/late-budget-shifts-pages.md)
 - [Long vectors were missed, and the low recall caused no training](bugs/search/long-vectors-after-training.md)
 - [A Manhattan search for one result stopped too early](bugs/search/manhattan-recall-of-small-limits.md)
+- [BM25 queries missed migrated documents](bugs/search/migrated-bm25-vectors-missed-words.md)
+- [`mmr` weighed scores with `idf` against similarities without it](bugs/search/mmr-mixed-idf-and-plain-similarities.md)
+- [Replicas disagreed on a scan of more than 262,144 codes](bugs/search/order-of-long-scans.md)
+- [A phrase under the prefix tokenizer required its stop words](bugs/search/prefix-phrase-required-stop-words.md)
 - [Under a prefix tokenizer, a phrase matched and deleted too many points](bugs/search/prefix-phrases.md)
 - [A datetime range without bounds matched no point through REST](bugs/search/range-without-bounds.md)
 - [Reads failed behind a long write](bugs/search/reads-behind-a-long-write.md)
@@ -380,17 +448,24 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Error bounds were too narrow for a topic outside the projection](bugs/search/recall-of-correlated-tails.md)
 - [Probing converged although better rows were in other lists](bugs/search/recall-of-distant-queries.md)
 - [The rounding error of a query was parallel to its neighbors' residuals](bugs/search/recall-of-locations.md)
+- [Term queries with noise of ±0.03 to ±0.06 had a recall of 0.86 to 0.94](bugs/search/recall-of-noisy-term-vectors.md)
 - [Recall fell below 0.95 for some kinds of query](bugs/search/recall-of-unseen-topics.md)
+- [A collection without writes kept a probe budget that was too low](bugs/search/recall-under-a-probe-budget.md)
 - [A rescored hit did not match the filter of its prefetch](bugs/search/rescored-hits-and-prefetch-filters.md)
+- [Wide searches of binary vectors had 36 times the documented score error](bugs/search/rounded-query-scores.md)
+- [The rounds of a deep page could change its first ranking](bugs/search/rounds-of-a-deep-page.md)
 - [A scanning search delayed the searches of other clients](bugs/search/scanning-search-in-batch.md)
 - [A search saw a part of an atomic write](bugs/search/search-saw-part-of-a-write.md)
 - [A search misses a single close match beside real neighbors](bugs/search/single-close-match.md)
+- [Tokens depended on the build](bugs/search/tokens-depended-on-the-build.md)
+- [A cosine collection with zero vectors retrained after each failover](bugs/search/zero-vectors-counted-as-drift.md)
 
 ## bugs/security
 
 - [A client without a key ended a node, stalled it or locked others out](bugs/security/clients-without-a-key.md)
 - [Errors of the command line printed misplaced secrets](bugs/security/errors-printed-secrets.md)
 - [Idle connections delayed all new ones](bugs/security/idle-connections-without-a-key.md)
+- [A description revealed the token that passes a migration lock](bugs/security/lock-token-allowed-writes.md)
 - [Commands needed system certificates for `http://`](bugs/security/system-certificates.md)
 - [A secret without quotes became another secret](bugs/security/unquoted-secret-was-converted.md)
 
@@ -420,6 +495,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The rebuild benchmark gave spare nodes too little memory](bugs/tests/benchmark-starved-spare-nodes.md)
 - [The linearizability check did not finish](bugs/tests/checker-did-not-finish.md)
 - [The simulation excused exits and endless requests](bugs/tests/excused-exits-and-hangs.md)
+- [Expected failures were bound to seeds](bugs/tests/expected-failures-were-bound-to-seeds.md)
 - [The simulated flood blocked the load that its cleanup awaited](bugs/tests/flood-blocked-the-training-load.md)
 - [The G7 checker accepted any error](bugs/tests/g7-checker-accepted-any-error.md)
 - [The G7 checker judged a write by an outdated map](bugs/tests/g7-checker-used-an-outdated-map.md)
@@ -441,6 +517,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A drop waited for a verification that nobody ran](bugs/transfers/drop-awaited-obsolete-verification.md)
 - [A drop delayed the rebuild of its shard](bugs/transfers/drop-delayed-rebuild.md)
 - [A drop kept a replica with undetected damage](bugs/transfers/drop-kept-undetected-damage.md)
+- [A new replication factor missed the shards of a starting split](bugs/transfers/factor-update-missed-split-children.md)
 - [A corrupt, full or starting replica counted as healthy](bugs/transfers/impaired-replicas-counted-as-healthy.md)
 - [A late node kept retired replicas](bugs/transfers/late-node-kept-retired-replicas.md)
 - [A node in maintenance copied a shard whose leader had moved](bugs/transfers/maintenance-copied-shard-after-move.md)
@@ -449,6 +526,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A rebuild never ended while writes outpaced it](bugs/transfers/rebuild-outrun-by-writes.md)
 - [A repeated `replication_factor` aborts a `drop_replica`](bugs/transfers/repeated-factor-aborts-drop.md)
 - [A rack with under half of the nodes had the node majority](bugs/transfers/returned-nodes-made-a-rack-critical.md)
+- [A returning node deleted the only intact copy of a record](bugs/transfers/returning-node-deleted-intact-copy.md)
 - [A running `replicate_shard` overrode a later `replication_factor`](bugs/transfers/running-copy-overrode-replication-factor.md)
 - [Throttled transfers copied nothing](bugs/transfers/throttled-transfers-livelock.md)
 - [A rebuild never ended beside more writes than its leader could delay](bugs/transfers/writes-that-cannot-be-delayed.md)
@@ -461,12 +539,17 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [An empty node cannot join after an upgrade that no cached map has](bugs/upgrades/join-after-uncached-upgrade.md)
 - [Shards read datetimes by different rules in cluster version 1](bugs/upgrades/mixed-release-datetimes.md)
 - [A codebook was calibrated for another search than the one that used it](bugs/upgrades/mixed-release-recall.md)
+- [Pages that shift without a write](bugs/upgrades/pages-at-a-version-rise.md)
 - [Pages repeated points while two releases were mixed](bugs/upgrades/pages-of-mixed-releases.md)
 - [A node could not rejoin once its binary had been replaced](bugs/upgrades/rejoin-after-binary-replacement.md)
 - [A forced removal through the other release did not end a wait](bugs/upgrades/removal-between-releases.md)
+- [A removal counted a replica of 0.3.0 that had no files](bugs/upgrades/removal-counted-replica-without-files.md)
 - [Removed nodes of an old release kept serving](bugs/upgrades/removed-nodes-of-an-old-release.md)
 - [A restore brought a later codebook into cluster version 1](bugs/upgrades/restored-codebook-in-version-1.md)
+- [A stopped upgrade took a partitioned member for a dead one](bugs/upgrades/stopped-upgrade-formed-old-majority.md)
 - [An upgraded node ignored a witnessed stop of release 0.2.0](bugs/upgrades/upgrade-ignored-a-witnessed-stop.md)
+- [An upgraded node deleted the writes of an old disk](bugs/upgrades/version-3-deleted-forked-writes.md)
+- [Two checks were skipped at cluster version 3](bugs/upgrades/version-3-guards.md)
 
 ## bugs/wal
 
@@ -495,6 +578,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A refused write to several shards got status 504](bugs/writes/statuses-of-multi-shard-writes.md)
 - [An entry larger than a peer message](bugs/writes/unbounded-entry-size.md)
 - [One `update_filter` occupied all apply threads](bugs/writes/update-filter-occupied-apply-threads.md)
+- [A running batch wrote to the successor of a removed vector](bugs/writes/write-crossed-vector-name-removal.md)
 
 ## not-shipped
 
