@@ -69,3 +69,12 @@ A capture commits one entry per shard. A comparison of records forces a checkpoi
   An old disk that lost a write can have the same files, and 0.3.0 accepted both states. This affects a backup from before the last
   restart on 0.3.0, and a shard whose writes were coordinated only by nodes without a replica.
 - The third proof relies on G8, so `--assume-current-disk` on a majority of old disks defeats it.
+
+### An attempt to do without the third proof
+
+Removing it ends that wrong status 200. It was tried, and 2 of the 13 tests in `snapshots/history.rs` then failed: a shard that has lost nothing refused a backup of cluster
+version 3 once its points had been overwritten, and after an upgrade followed by any writes. So most written shards would refuse their backups from 0.3.0. The proof was kept, since it errs only after a majority of the disks was
+rolled back under the flag, which has then already lost the writes.
+
+Refusing it only while the flag is set was not built: the forked log outlasts the process that had the flag, and 0.3.0 records no such start. The states of the two
+cases can be equal, because a later overwrite hides whether the shard ever had the snapshot's version of a point.
