@@ -248,13 +248,16 @@ impl Group {
         Some(output)
     }
 
+    fn is_sole_voter(&self, driver: &Driver) -> bool {
+        (driver.raft.get_configuration()).is_quorum(|voter| voter == self.0.member)
+    }
+
     pub(crate) fn confirm_writes(&self, durable_sequence: WalSequence) {
         self.step_driver(|driver| {
+            let is_sole_voter = self.is_sole_voter(driver);
             let (context, writes) = (&self.0.context, &mut driver.unsynced_writes);
             let mut write_count = writes.partition_point(|sequence| *sequence <= durable_sequence);
-            if write_count > 0
-                && (driver.raft.get_configuration()).is_quorum(|voter| voter == self.0.member)
-            {
+            if write_count > 0 && is_sole_voter {
                 if let Some(record) = &context.watermarks.boot_record {
                     record.record_sole_voter_sequence(durable_sequence);
                 }
@@ -373,16 +376,16 @@ impl Group {
                 let encoded = encode_hard_state(hard_state, &driver.restrictions.to_stored());
                 self.submit_write(driver, || context.wal.set_hard_state(replica_id, encoded))
             }
-            Effect::WriteEntries(entries) => self.submit_write(driver, || {
+            Effect::WriteEntries(entries) => {
                 let convert_entry = |Entry { id, payload }| liveshard_wal::Entry {
                     index: id.index,
                     term: id.term,
                     data: payload.0,
                 };
-                context
-                    .wal
-                    .append_entries(replica_id, entries.into_iter().map(convert_entry).collect())
-            }),
+                let entries = entries.into_iter().map(convert_entry).collect();
+                (context.wal).set_only_copy(replica_id, self.is_sole_voter(driver));
+                self.submit_write(driver, || context.wal.append_entries(replica_id, entries))
+            }
             Effect::LoadEntries { to, indexes } => {
                 context
                     .runtime

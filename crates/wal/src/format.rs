@@ -7,10 +7,14 @@
 //! content of a recycled file nor client data that imitates a batch header has that salt.
 //!
 //! From cluster version 3, a record can end with a [`RecordTrailer`], which only a salvage uses.
+//!
+//! From cluster version 5, a batch can be followed directly by its mirror: a copy with an inverted salt,
+//! in the same write. Either of the two is the batch. See `journal/decisions/wal-mirrors.md`.
 
 use std::{
     collections::BTreeSet,
     io,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -259,9 +263,26 @@ pub(crate) struct BatchHeader {
 }
 
 impl BatchHeader {
-    /// Returns the header at the start of `content` if it has the expected `salt`.
+    /// Returns the header at the start of `content` if it belongs to the file with `salt`.
     pub fn from_content(content: &[u8], salt: u64) -> Option<Self> {
-        Self::decode_fields(content).filter(|header| header.salt == salt)
+        Self::decode_fields(content).filter(|header| header.salt == salt || header.is_mirror(salt))
+    }
+
+    /// `salt` is that of the file.
+    pub fn is_mirror(&self, salt: u64) -> bool {
+        self.salt == !salt
+    }
+
+    pub fn get_padded_bytes(&self) -> usize {
+        self.get_batch_bytes().next_multiple_of(BLOCK_BYTES)
+    }
+
+    /// Writes the header of `batch`, which has no padding.
+    fn write_fields(batch: &mut [u8], identity: [u64; 3]) {
+        let fields = Self::encode_fields(batch.len() - BATCH_HEADER_BYTES, identity);
+        batch[CHECKSUM_BYTES..BATCH_HEADER_BYTES].copy_from_slice(&fields);
+        let (mut checksum, covered) = batch.split_at_mut(CHECKSUM_BYTES);
+        checksum.put_u32_le(crc32fast::hash(covered));
     }
 
     /// Returns the header at the start of `content` if its batch is intact, whatever its salt.
@@ -387,13 +408,7 @@ impl Batch {
                 buffer.extend_from_slice(&encode_value(&(TRAILER_TAG, trailer)));
             }
         }
-        let fields = BatchHeader::encode_fields(
-            buffer.len() - BATCH_HEADER_BYTES,
-            [salt, self.batch_number, self.first_sequence],
-        );
-        buffer[CHECKSUM_BYTES..BATCH_HEADER_BYTES].copy_from_slice(&fields);
-        let (mut checksum, covered) = buffer.split_at_mut(CHECKSUM_BYTES);
-        checksum.put_u32_le(crc32fast::hash(covered));
+        BatchHeader::write_fields(&mut buffer, [salt, self.batch_number, self.first_sequence]);
         (buffer.into_blocks(), extents)
     }
 
@@ -421,6 +436,17 @@ impl Batch {
             extents,
         ))
     }
+}
+
+/// Returns `blocks`, a result of [`Batch::encode_blocks`], followed by its mirror.
+pub(crate) fn append_mirror(blocks: &[u8]) -> Bytes {
+    let header = BatchHeader::decode_fields(blocks).expect("a batch has a header");
+    let mut buffer = AlignedBuffer::with_capacity(2 * blocks.len());
+    buffer.extend_from_slice(blocks);
+    buffer.extend_from_slice(&blocks[..header.get_batch_bytes()]);
+    let identity = [!header.salt, header.batch_number, header.first_sequence];
+    BatchHeader::write_fields(&mut buffer[blocks.len()..], identity);
+    buffer.into_blocks()
 }
 
 /// The records of a damaged batch that match their checksums.
@@ -497,21 +523,42 @@ impl IntactRecords {
     }
 }
 
+/// Yields the location in, and the byte range of, everything in `content` that resembles a trailer.
+fn iter_trailers(content: &[u8]) -> impl Iterator<Item = (RecordLocation, Range<usize>)> {
+    (BATCH_HEADER_BYTES..content.len()).filter_map(|tag_offset| {
+        let encoded = content[tag_offset..].strip_prefix(&[TRAILER_TAG])?;
+        let (RecordTrailer { location, .. }, rest) = postcard::take_from_bytes(encoded).ok()?;
+        let is_valid = (BATCH_HEADER_BYTES..tag_offset).contains(&(location.offset as usize));
+        is_valid.then_some((location, tag_offset..content.len() - rest.len()))
+    })
+}
+
 /// Returns the index and the offset of each possible record of the batch at the start of `content`:
 /// the first one, and those before and after any bytes that resemble a trailer.
 fn find_record_locations(content: &[u8]) -> BTreeSet<(u64, usize)> {
     let mut locations = BTreeSet::from([(0, BATCH_HEADER_BYTES)]);
-    for tag_offset in BATCH_HEADER_BYTES..content.len() {
-        if let [TRAILER_TAG, encoded @ ..] = &content[tag_offset..]
-            && let Ok((RecordTrailer { location, .. }, rest)) = postcard::take_from_bytes(encoded)
-        {
-            let (index, offset) = (u64::from(location.index), location.offset as usize);
-            if (BATCH_HEADER_BYTES..tag_offset).contains(&offset) {
-                locations.extend([(index, offset), (index + 1, content.len() - rest.len())]);
-            }
-        }
+    for (location, range) in iter_trailers(content) {
+        let index = u64::from(location.index);
+        locations.extend([(index, location.offset as usize), (index + 1, range.end)]);
     }
     locations
+}
+
+/// Returns 0, and the offset of each further batch of `content` that has no header but a whole record
+/// with a trailer. Client data can imitate one, so only the checksums of its records confirm it.
+pub(crate) fn find_batch_offsets(content: &Bytes) -> BTreeSet<usize> {
+    let mut offsets = BTreeSet::from([0]);
+    for (location, range) in iter_trailers(content) {
+        let record_offset = location.offset as usize;
+        let has_record = |batch_offset: &usize| {
+            let mut offset = batch_offset + record_offset;
+            decode_record(content, &mut offset).is_ok() && offset == range.end
+        };
+        let last_offset = offsets.last().copied().unwrap_or(0);
+        let mut candidates = (last_offset..range.start - record_offset).step_by(BLOCK_BYTES);
+        offsets.extend(candidates.find(has_record));
+    }
+    offsets
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {

@@ -29,6 +29,8 @@ pub(crate) struct StoredEntry {
 pub(crate) struct Group {
     pub hard_state: Option<Bytes>,
     pub purged: LogPosition,
+    /// Whether no other node has the latest entries. It is not stored.
+    pub is_only_copy: bool,
     /// Equals `purged.index`, except during a replay that has not yet reached the record that
     /// purged the entries of released files.
     pub base_index: u64,

@@ -125,6 +125,13 @@ impl Wal {
         })
     }
 
+    /// While `is_only_copy` is set, each batch with entries of the group is written twice, so that
+    /// damage to one of the two loses nothing. That needs cluster version 5 and free disk space.
+    pub fn set_only_copy(&self, replica_id: ReplicaId, is_only_copy: bool) {
+        let mut state = self.shared.state.lock();
+        state.get_or_create_group(replica_id).is_only_copy = is_only_copy;
+    }
+
     pub fn set_hard_state(&self, replica_id: ReplicaId, hard_state: Bytes) -> WalSequence {
         self.shared.submit_record(|_| {
             Record::from_mutation(Mutation::SetHardState(replica_id, hard_state))

@@ -127,19 +127,29 @@ impl ReadPlan {
 impl Span {
     async fn read_entries(&self, replica_id: ReplicaId) -> Result<Vec<Entry>, WalError> {
         let Range { start, end } = self.range;
-        let content = self.file.read_at(start, (end - start) as usize).await?;
-        let verify_entry = |&(index, term, location): &(u64, u64, DataLocation)| {
-            let data = &content[(location.offset - start) as usize..][..location.length as usize];
-            let checksum = crc32fast::hash(data);
+        let content = match self.file.read_at(start, (end - start) as usize).await {
+            // A bad sector may lie between the entries, in a batch whose mirror has replaced it.
+            Err(_) if self.entries.len() > 1 => None,
+            result => Some(result?),
+        };
+        let mut entries = Vec::with_capacity(self.entries.len());
+        for &(index, term, location) in &self.entries {
+            let length = location.length as usize;
+            let data = Bytes::copy_from_slice(&match &content {
+                Some(content) => content
+                    .slice((location.offset - start) as usize..)
+                    .slice(..length),
+                None => self.file.read_at(location.offset, length).await?,
+            });
+            let checksum = crc32fast::hash(&data);
             if checksum != location.checksum {
                 return Err(WalError::Corrupt(format!(
                     "entry {index} of replica {replica_id} in file {} has checksum {checksum:#010x}, expected {:#010x}",
                     self.file_number, location.checksum
                 )));
             }
-            let data = Bytes::copy_from_slice(data);
-            Ok(Entry { index, term, data })
-        };
-        self.entries.iter().map(verify_entry).collect()
+            entries.push(Entry { index, term, data });
+        }
+        Ok(entries)
     }
 }

@@ -194,6 +194,8 @@ impl RecoveredLog {
         let mut offset = FIRST_BATCH_OFFSET as usize;
         let first_batch_offset = previous_number.is_none().then_some(offset);
         let mut expected_offset = offset;
+        // The size of the last batch, while `expected_offset` is where its mirror would start.
+        let mut mirror_bytes = 0;
         while offset < content.len() {
             let Some(header) = BatchHeader::from_content(&content[offset..], file_header.salt)
             else {
@@ -201,9 +203,24 @@ impl RecoveredLog {
                 continue;
             };
             let is_valid = header.is_checksum_valid(&content[offset..]);
-            let is_next = (offset == expected_offset
+            let (is_mirror, padded_bytes) = (
+                header.is_mirror(file_header.salt),
+                header.get_padded_bytes(),
+            );
+            if is_mirror
+                && is_valid
+                && offset == expected_offset
+                && header.batch_number.checked_add(1) == Some(self.next_batch_number)
+            {
+                offset += padded_bytes;
+                (self.tail_offset, expected_offset, mirror_bytes) = (offset as u64, offset, 0);
+                continue;
+            }
+            let start_offset = offset.saturating_sub(if is_mirror { padded_bytes } else { 0 });
+            let is_next = ([expected_offset, expected_offset + mirror_bytes]
+                .contains(&start_offset)
                 && header.batch_number == self.next_batch_number)
-                || (is_valid && Some(offset) == first_batch_offset);
+                || (is_valid && Some(start_offset) == first_batch_offset);
             // A later batch was started only after the expected one was durable.
             let follows_gap = !is_next && header.batch_number > self.next_batch_number;
             if follows_gap {
@@ -217,9 +234,14 @@ impl RecoveredLog {
                 });
             }
             if is_valid && (is_next || follows_gap) {
+                if is_mirror {
+                    tracing::warn!(file_number, offset, "reading a WAL batch from its mirror");
+                    self.state.damaged_file_number = Some(file_number);
+                }
                 self.replay_batch(file_number, &header, content, offset)?;
                 offset = self.tail_offset as usize;
-                expected_offset = offset;
+                (expected_offset, mirror_bytes) =
+                    (offset, if is_mirror { 0 } else { padded_bytes });
             } else {
                 if is_next {
                     tracing::warn!(
@@ -265,7 +287,7 @@ impl RecoveredLog {
             self.repair_damage();
         }
         self.state.store_batch(&batch, offset as u64, extents);
-        self.tail_offset = (offset + header.get_batch_bytes().next_multiple_of(BLOCK_BYTES)) as u64;
+        self.tail_offset = (offset + header.get_padded_bytes()) as u64;
         self.next_batch_number = batch.batch_number + 1;
         self.unreadable_batch = None;
         Ok(())

@@ -12,7 +12,7 @@ use crate::{
     damaged_file::FileContent,
     format::{
         Batch, BatchHeader, BatchPosition, DataExtent, FIRST_BATCH_OFFSET, FileHeader,
-        IntactRecords, Mutation, parse_log_name,
+        IntactRecords, Mutation, find_batch_offsets, parse_log_name,
     },
     group::DataLocation,
     state::{BULK_PRIORITY, open_direct_file},
@@ -170,17 +170,28 @@ impl Scan {
                     first_sequence: batch.get_last_sequence() + 1,
                 };
                 self.apply_batch(batch, extents, file_number, offset as u64);
-                offset += header.get_batch_bytes().next_multiple_of(BLOCK_BYTES);
+                offset += header.get_padded_bytes();
+            } else if let Some(header) = BatchHeader::from_content(&rest, salt)
+                && header.is_mirror(salt)
+                && header.is_checksum_valid(&rest)
+            {
+                offset += header.get_padded_bytes();
             } else {
                 let byte_count = ((BLOCK_BYTES..rest.len()).step_by(BLOCK_BYTES))
                     .find(|&start| self.decode_header(&rest[start..], salt).is_some())
                     .unwrap_or(rest.len());
-                self.damaged_batches.push(DamagedBatch {
-                    content: rest.slice(..byte_count),
-                    salt,
-                    file_number,
-                    offset: offset as u64,
-                });
+                let starts = find_batch_offsets(&rest.slice(..byte_count));
+                for (&start, &end) in starts
+                    .iter()
+                    .zip(starts.iter().skip(1).chain([&byte_count]))
+                {
+                    self.damaged_batches.push(DamagedBatch {
+                        content: rest.slice(start..end),
+                        salt,
+                        file_number,
+                        offset: (offset + start) as u64,
+                    });
+                }
                 offset += byte_count;
             }
         }
@@ -195,10 +206,10 @@ impl Scan {
     /// Applies the intact records up to `durable_sequence` that no intact batch follows, unless
     /// another header shows that a recovery has reused their sequences.
     fn apply_last_batches(&mut self, durable_sequence: WalSequence) {
-        let headers = Vec::from_iter(
-            (self.damaged_batches.iter())
-                .map(|batch| self.decode_header(&batch.content, batch.salt)),
-        );
+        let headers = Vec::from_iter(self.damaged_batches.iter().map(|batch| {
+            (self.decode_header(&batch.content, batch.salt))
+                .filter(|header| !header.is_mirror(batch.salt))
+        }));
         self.apply_damaged_batches(BatchPosition::default(), |batch_index, record| {
             let mut other_headers = (headers[..batch_index].iter())
                 .chain(&headers[batch_index + 1..])
@@ -431,6 +442,19 @@ mod tests {
             encode_batch(7, 13, &[3]),
         ];
         assert_eq!(scan_replica_ids(&batches), [1, 2, 3]);
+    }
+
+    #[test]
+    fn records_survive_the_destroyed_headers_of_two_adjacent_batches() {
+        let mut batches = [
+            encode_batch(5, 11, &[1]),
+            encode_batch(6, 12, &[2, 3]),
+            encode_batch(7, 14, &[4, 5]),
+            encode_batch(8, 16, &[6]),
+        ];
+        batches[1][..32].fill(0xff);
+        batches[2][..32].fill(0xff);
+        assert_eq!(scan_replica_ids(&batches), [1, 2, 3, 4, 5, 6]);
     }
 
     #[test]

@@ -5,10 +5,11 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use liveshard_model::ClusterVersion;
 use liveshard_runtime::Backoff;
 
 use crate::{
-    format::{Batch, FIRST_BATCH_OFFSET, Record},
+    format::{Batch, FIRST_BATCH_OFFSET, Mutation, Record, append_mirror},
     state::{LogFile, Shared},
 };
 
@@ -100,12 +101,29 @@ impl Writer {
         records
     }
 
+    /// The admission of writes to an almost full disk counts each entry once.
+    fn needs_mirror(&self, batch: &Batch) -> bool {
+        let state = self.shared.state.lock();
+        self.shared.runtime.get_cluster_version() >= ClusterVersion::V5
+            && !state.is_space_low()
+            && batch.records.iter().any(|record| match &record.mutation {
+                Mutation::Append(id) | Mutation::Relocate(id) => {
+                    (state.groups.get(id)).is_some_and(|group| group.is_only_copy)
+                }
+                _ => false,
+            })
+    }
+
     async fn write_batch(&mut self, batch: &Batch, record_bytes: usize) -> io::Result<()> {
-        let file = self.select_file(record_bytes);
+        let is_mirrored = self.needs_mirror(batch);
+        let file = self.select_file(record_bytes * (1 + usize::from(is_mirrored)));
         // Salvage tests need the batches of release 0.2.0.
         let allows_trailers =
             !(self.shared.runtime.get_failpoints()).is_held(format_args!("wal.omit_trailers"));
-        let (blocks, extents) = batch.encode_blocks(file.header.salt, allows_trailers);
+        let (mut blocks, extents) = batch.encode_blocks(file.header.salt, allows_trailers);
+        if is_mirrored {
+            blocks = append_mirror(&blocks);
+        }
         let end_offset = self.offset + blocks.len() as u64;
         (file
             .commit_handle

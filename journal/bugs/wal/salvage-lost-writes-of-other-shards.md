@@ -52,5 +52,5 @@ Both limits were removed without a format change.
 **Tests.** `salvage_keeps_the_records_behind_a_damaged_batch_header` and `salvage_keeps_the_intact_records_of_a_durable_last_batch` fail without
 the fix. `intact_records_of_a_torn_last_batch_are_discarded` and `last_batch_is_applied_only_if_it_was_durable` cover torn batches.
 
-**Remaining limits.** Of two adjacent batches whose salts are both destroyed, the second is not found. A record without a trailer is lost with the
+**Remaining limits.** See [wal-mirrors.md](../../decisions/wal-mirrors.md). A record without a trailer or a mirror is lost with the
 checksum of its batch.

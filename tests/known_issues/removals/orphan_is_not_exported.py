@@ -4,6 +4,7 @@ One orphan is of a recovered map, with an exported log. The others are of rejoin
 corrupt WAL; one of them is of cluster version 3. The control exports nothing.
 """
 
+import re
 import time
 from pathlib import Path
 
@@ -63,8 +64,9 @@ def lose_by_rejoin(cluster: Cluster, *serve_arguments: str) -> tuple[Node, list[
     node.stop_process()
     peer.stop_process()
     for path in node.data_directory.glob("wal/*"):
-        if (offset := path.read_bytes().find(b"damaged entry")) >= 0:
-            overwrite_bytes(path, offset)
+        # The entry of an only replica also has a mirror.
+        for match in re.finditer(b"damaged entry", path.read_bytes()):
+            overwrite_bytes(path, match.start())
     survivor.start_process()
     recover_group(survivor, "metadata")
     node.start_process("--rejoin-if-wal-corrupt")

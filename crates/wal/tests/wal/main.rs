@@ -1,6 +1,7 @@
 //! Tests of the log on a simulated disk.
 
 mod crashes;
+mod mirrors;
 mod relocation;
 mod salvage;
 mod scenarios;

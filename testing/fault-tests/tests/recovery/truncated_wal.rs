@@ -61,9 +61,15 @@ fn find_marked_batch(host: &Host) -> (PathBuf, u64) {
     (path, offset)
 }
 
+/// Damages the marked batch, and its mirror if it has one.
 pub(super) fn damage_marked_batch(host: &Host) {
-    let (path, offset) = find_marked_batch(host);
-    host.machine.get_disk().flip_bit(path, offset);
+    let ((path, _), disk) = (find_marked_batch(host), host.machine.get_disk());
+    let content = disk.get_file_content(&path).unwrap();
+    for (offset, window) in (0..).zip(content.windows(MARKER.len())) {
+        if window == MARKER.as_bytes() {
+            disk.flip_bit(&path, offset);
+        }
+    }
 }
 
 /// Leaves the log as if the marked batch had never been written.
@@ -112,6 +118,39 @@ fn loss_of_the_last_write_before_a_power_loss_is_detected() {
             }
         });
     }
+}
+
+#[test]
+fn only_replica_loses_no_write_with_one_destroyed_sector() {
+    for (host_count, later_write_count) in [(1, 0), (1, 1), (3, 0), (3, 1)] {
+        run_seeds(async |simulation| {
+            let (cluster, host) = write_marked_point(&simulation, host_count, 1).await;
+            for key in 1..=later_write_count {
+                let request = WriteRequest::Upsert(vec![create_point(key, 1)]);
+                let write = host.run_request(async |node| node.write_points(NAME, request).await);
+                write.await.unwrap();
+            }
+            host.machine.cut_power();
+            let (path, offset) = find_marked_batch(&host);
+            host.machine.get_disk().make_byte_unreadable(path, offset);
+            host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+            let expected_count = STATIC_POINT_COUNT + 1 + later_write_count;
+            assert_eq!(count_points(&cluster).await, expected_count);
+        });
+    }
+}
+
+#[test]
+fn replicated_shard_logs_each_write_once() {
+    run_seeds(async |simulation| {
+        let (_cluster, host) = write_marked_point(&simulation, 3, 3).await;
+        sleep(GUARANTEE_TIMEOUT / 20).await;
+        let (path, _) = find_marked_batch(&host);
+        let content = host.machine.get_disk().get_file_content(path).unwrap();
+        let windows = content.windows(MARKER.len());
+        assert_eq!(windows.filter(|&text| text == MARKER.as_bytes()).count(), 1);
+    });
 }
 
 #[test]
