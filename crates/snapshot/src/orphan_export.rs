@@ -50,6 +50,10 @@ pub async fn export_orphan(
     // Opening the store deletes the exported log in `directory`.
     let storage = StorageContext::open(runtime.clone(), StorageOptions::default()).await?;
     let store = ReplicaStore::open(&storage, directory).await?;
+    let unreadable_index =
+        log.find_unreadable_index(store.get_checkpoint().get_manifest().get_log_index());
+    let wal_damage = wal_damage
+        .or(unreadable_index.map(|index| format!("entry {index} of the replica was unreadable")));
     let Replay {
         command_count,
         checkpoint,
@@ -67,13 +71,15 @@ pub async fn export_orphan(
     let manifest = checkpoint.get_manifest();
     let (collection_name, config) =
         (origin.map(|origin| (origin.collection_name, origin.config))).unzip();
-    let config = config.unwrap_or_else(|| CollectionConfig {
-        vectors: manifest.get_schema().clone(),
+    let mut config = config.unwrap_or_else(|| CollectionConfig {
+        vectors: Default::default(),
         shard_count,
         replication_factor: DEFAULT_REPLICATION_FACTOR,
         payload_schema: Default::default(),
         tuning: Default::default(),
     });
+    // The origin has the vector names of the node's last map, whose changes the log may lack.
+    config.vectors = manifest.get_schema().clone();
     let name = (collection_name.clone()).unwrap_or_else(|| format!("orphan-{replica_id}"));
     Ok(OrphanExport {
         collection_name,

@@ -9,3 +9,4 @@ mod old_disk;
 mod random_faults;
 mod reads;
 mod retention;
+mod stored_log;
