@@ -110,7 +110,7 @@ Still to do: an idle machine with real disks, and a shard of 2 GB with three rep
 ## Costs
 
 - Replicas fork at different indexes, so their record sequences and files differ, until a transfer copies one of them. A transfer of a child reads
-  those files from one source, and a corrupt chunk is repaired by a reinstall. The last resort of `record_repair.rs` finds only records from before
-  the split. Forking at one logged index would need the whole backlog in memory during the deletion, and would still diverge after a restart.
+  those files from one source, and a corrupt chunk is repaired by a reinstall. The last resort of `record_repair.rs` finds later records by their
+  points. Forking at one logged index would need the whole backlog in memory during the deletion, and would still diverge after a restart.
 - A child keeps the row numbers of its parent, so its arrays by row shrink only relative to its growth.
 - A rejoin moves provisional files to `orphaned/`, because they have no origin.

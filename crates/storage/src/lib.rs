@@ -52,7 +52,7 @@ pub use limit_check::{check_write_limits, measure_repeated_merge};
 pub use memtable_budget::WriteAdmission;
 pub use options::StorageOptions;
 pub use posting_group::PostingGroup;
-pub use record_repair::RecordDescriptor;
+pub use record_repair::{RecordDescriptor, RecordOwner};
 pub use store::ReplicaStore;
 pub use vector_column::{StoredVector, VectorColumn};
 pub use view::{IndexTargets, View};

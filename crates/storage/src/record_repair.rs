@@ -1,19 +1,19 @@
 //! Rewrites a corrupt record file that no other replica can replace, one record at a time.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{Payload, Result};
-use liveshard_runtime::BulkClass;
+use liveshard_model::{Payload, PointId, Result, VectorName};
+use liveshard_runtime::{BulkClass, Pool};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ReplicaStore,
+    ReplicaStore, View,
     records::{ReadPriority, RecordFile, RecordLog, RecordWriter},
     state::PAYLOAD_LOG_NUMBER,
 };
 
-/// Identifies a record on all replicas of a shard.
+/// Identifies a record on the replicas of a shard that descend from the same files.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RecordDescriptor {
     log_number: usize,
@@ -26,28 +26,74 @@ impl RecordDescriptor {
     fn is_match(&self, record: &[u8]) -> bool {
         record.len() as u64 == self.length_bytes && crc32fast::hash(record) == self.checksum
     }
+
+    async fn read_match(&self, log: &RecordLog, sequence: u64) -> Option<Bytes> {
+        let sequences = [sequence];
+        let records = (log.read_sequences(&sequences, ReadPriority::Foreground)).await;
+        records.ok()?.pop().filter(|record| self.is_match(record))
+    }
+}
+
+/// Identifies a live record on all replicas. Those that a split has derived number their records differently.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordOwner {
+    id: PointId,
+    /// `None` for the payload.
+    vector_name: Option<VectorName>,
+}
+
+/// Returns the owner of each live record of `file` by its sequence.
+fn list_owners(view: &View, log_number: usize, file: &RecordFile) -> BTreeMap<u64, RecordOwner> {
+    let column = (log_number.checked_sub(1)).map(|index| &view.columns[index]);
+    let (log, rows) = match column {
+        None => (&view.payloads, view.get_live_rows()),
+        Some(column) => (&column.log, &column.rows),
+    };
+    let rows = rows
+        .iter()
+        .filter(|&row| file.has_record(log.get_sequence(row)));
+    BTreeMap::from_iter(rows.map(|row| {
+        let owner = RecordOwner {
+            id: view.get_id(row),
+            vector_name: column.map(|column| column.get_name().into()),
+        };
+        (log.get_sequence(row), owner)
+    }))
 }
 
 impl ReplicaStore {
+    /// Returns the current record of `owner`, if it is intact and has the content of `descriptor`.
+    pub async fn read_owned_record(
+        &self,
+        descriptor: RecordDescriptor,
+        owner: &RecordOwner,
+    ) -> Option<Bytes> {
+        let view = self.load_view();
+        let row = view.find_row(owner.id)?;
+        let log = match &owner.vector_name {
+            None => &view.payloads,
+            Some(name) => {
+                &(view.get_vector_column(name))
+                    .filter(|column| column.rows.contains(row))?
+                    .log
+            }
+        };
+        descriptor.read_match(log, log.get_sequence(row)).await
+    }
+
     /// Returns `None` if this replica has no intact copy of the record.
     pub async fn read_record(&self, descriptor: RecordDescriptor) -> Option<Bytes> {
-        let (view, sequences) = (self.load_view(), [descriptor.sequence]);
+        let view = self.load_view();
         let log = view.iterate_logs().nth(descriptor.log_number);
         let log = log.filter(|log| log.has_record(descriptor.sequence))?;
-        let records = log
-            .read_sequences(&sequences, ReadPriority::Foreground)
-            .await;
-        records
-            .ok()?
-            .pop()
-            .filter(|record| descriptor.is_match(record))
+        descriptor.read_match(log, descriptor.sequence).await
     }
 
     /// Rewrites each suspect record file for which `fetch_record` provides all unreadable live records.
     /// Continues after a file that it cannot rewrite, and returns the first error.
     pub async fn rewrite_record_files<F: Future<Output = Option<Bytes>>>(
         &self,
-        fetch_record: impl Fn(RecordDescriptor) -> F,
+        fetch_record: impl Fn(RecordDescriptor, Option<RecordOwner>) -> F,
     ) -> Result<()> {
         let mut files = Vec::new();
         for (log_number, log) in self.load_view().iterate_logs().enumerate() {
@@ -71,8 +117,14 @@ impl ReplicaStore {
         &self,
         log_number: usize,
         file: Arc<RecordFile>,
-        fetch_record: &impl Fn(RecordDescriptor) -> F,
+        fetch_record: &impl Fn(RecordDescriptor, Option<RecordOwner>) -> F,
     ) -> Result<()> {
+        let (view, scanned_file) = (self.load_view(), file.clone());
+        let scan_rows = move || list_owners(&view, log_number, &scanned_file);
+        let owners = (self.get_runtime().run_blocking(Pool::Query, scan_rows)).await;
+        let fetch_record = &|descriptor: RecordDescriptor| {
+            fetch_record(descriptor, owners.get(&descriptor.sequence).cloned())
+        };
         let input_log = RecordLog::from_files(vec![file.clone()]);
         let sequences: Vec<_> = file.iterate_sequences().collect();
         let batch_rows = self.replica.get_options().batch_rows;

@@ -3,15 +3,15 @@
 use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{GlobalShardId, Result};
+use liveshard_model::{ClusterVersion, GlobalShardId, Result};
 use liveshard_runtime::{Backoff, BulkClass};
-use liveshard_storage::{RecordDescriptor, ReplicaStore, StoredFile};
+use liveshard_storage::{RecordDescriptor, RecordOwner, ReplicaStore, StoredFile};
 use tokio::sync::watch;
 
 use crate::{
     chunk_source::ChunkSource,
     context::Context,
-    peer::{PeerSource, ReadRecord, Target, call_peer},
+    peer::{PeerSource, ReadOwnedRecord, ReadRecord, Target, call_peer},
 };
 
 const READ_RECORD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -80,7 +80,7 @@ pub(crate) async fn restore_corrupt_chunks(
 /// The last resort, for a replica that could not stage a checkpoint: it is the only one, or the others
 /// have corrupt files too.
 pub(crate) async fn repair_records(context: &Context, global_shard_id: GlobalShardId) {
-    let fetch = |descriptor| fetch_record(context, global_shard_id, descriptor);
+    let fetch = |descriptor, owner| fetch_record(context, global_shard_id, descriptor, owner);
     if let Some(replica) = context.find_replica(global_shard_id)
         && let Err(error) = replica.get_store().rewrite_record_files(fetch).await
     {
@@ -92,13 +92,22 @@ async fn fetch_record(
     context: &Context,
     global_shard_id: GlobalShardId,
     descriptor: RecordDescriptor,
+    owner: Option<RecordOwner>,
 ) -> Option<Bytes> {
     let (transport, request) = (&context.transport, ReadRecord(global_shard_id, descriptor));
-    let node_ids = context.list_peer_ids(&context.cluster.load_map(), global_shard_id);
+    let owner_request = owner
+        .filter(|_| context.runtime.get_cluster_version() >= ClusterVersion::V5)
+        .map(|owner| ReadOwnedRecord(global_shard_id, descriptor, owner));
+    let mut node_ids = context.list_peer_ids(&context.cluster.load_map(), global_shard_id);
+    node_ids.retain(|&node_id| transport.get_peer_status(node_id).is_reachable);
     for node_id in node_ids {
-        if transport.get_peer_status(node_id).is_reachable
+        if let Ok(Some(record)) = call_peer(transport, node_id, &request, READ_RECORD_TIMEOUT).await
+        {
+            return Some(record);
+        }
+        if let Some(request) = &owner_request
             && let Ok(Some(record)) =
-                call_peer(transport, node_id, &request, READ_RECORD_TIMEOUT).await
+                call_peer(transport, node_id, request, READ_RECORD_TIMEOUT).await
         {
             return Some(record);
         }

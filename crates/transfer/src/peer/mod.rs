@@ -14,7 +14,7 @@ use bytes::Bytes;
 pub(crate) use checkpoint::PeerCheckpoint;
 use liveshard_model::{ContentHash, Error, GlobalShardId, NodeId, ReplicaId, Result};
 use liveshard_runtime::CachedBlocks;
-use liveshard_storage::{FileDescriptor, RecordDescriptor};
+use liveshard_storage::{FileDescriptor, RecordDescriptor, RecordOwner};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 pub(crate) use server::start_server;
@@ -103,6 +103,16 @@ pub(crate) struct ReadRecord(pub GlobalShardId, pub RecordDescriptor);
 
 impl Rpc for ReadRecord {
     const NAME: &'static str = "transfer.read_record";
+    const CLASS: TrafficClass = TrafficClass::Transfer;
+    type Response = Option<Bytes>;
+}
+
+/// Like `ReadRecord`, for a replica with other record sequences. Since cluster version 5.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadOwnedRecord(pub GlobalShardId, pub RecordDescriptor, pub RecordOwner);
+
+impl Rpc for ReadOwnedRecord {
+    const NAME: &'static str = "transfer.read_owned_record";
     const CLASS: TrafficClass = TrafficClass::Transfer;
     type Response = Option<Bytes>;
 }

@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     DescribeCodebook, FindCachedBlocks, HasTransferBacklog, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT,
-    LeaseCheckpoint, LeaseId, ReadChunk, ReadRecord, ReleaseLease, RenewLease, Target,
+    LeaseCheckpoint, LeaseId, ReadChunk, ReadOwnedRecord, ReadRecord, ReleaseLease, RenewLease,
+    Target,
 };
 use crate::context::Context;
 
@@ -67,6 +68,11 @@ pub(crate) fn start_server(context: &Arc<Context>) {
     transport.register_handler(move |_, ReadRecord(global_shard_id, descriptor)| {
         let replica = handler.context.find_replica(global_shard_id);
         async move { replica?.get_store().read_record(descriptor).await }
+    });
+    let handler = server.clone();
+    transport.register_handler(move |_, ReadOwnedRecord(key, descriptor, owner)| {
+        let replica = handler.context.find_replica(key);
+        async move { (replica?.get_store().read_owned_record(descriptor, &owner)).await }
     });
     let bulk_io = context.runtime.get_bulk_io().clone();
     transport.register_handler(move |_, HasTransferBacklog| ready(bulk_io.has_transfer_backlog()));
