@@ -13,8 +13,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
 use liveshard_model::{
-    CollectionId, ContentHash, Error, GlobalShardId, MapVersion, NodeId, Result, ShardId,
-    SnapshotId, VectorName,
+    ClusterId, CollectionId, ContentHash, Error, GlobalShardId, MapVersion, NodeId, Result,
+    ShardId, SnapshotId, VectorName,
 };
 use liveshard_runtime::{Backoff, BulkClass, Runtime};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
@@ -442,6 +442,10 @@ impl SnapshotSources for Repository {
 
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId> {
         Ok(SnapshotIndex::from_bytes(&contents.index)?.collection_id)
+    }
+
+    fn get_cluster_id(&self, contents: &SnapshotContents) -> Result<ClusterId> {
+        Ok(SnapshotIndex::from_bytes(&contents.index)?.cluster_id)
     }
 
     async fn find_seed(&self, global_shard_id: GlobalShardId) -> Result<Option<ShardSnapshot>> {

@@ -6,11 +6,11 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use liveshard_model::{
-    ClusterVersion, Error, ReplicaId, Result, ShardId, format::has_positional_encoding,
+    ClusterVersion, Error, MapVersion, ReplicaId, Result, ShardId, format::has_positional_encoding,
 };
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, Executor, MemoryCharge, SpacePurpose};
-use liveshard_shard_map::{FileLocation, Restore, Shard, SnapshotCommand};
+use liveshard_shard_map::{Collection, FileLocation, Restore, Shard, ShardMap, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook, prepare_import};
 use tokio::time::Instant;
 use tracing::Instrument;
@@ -164,8 +164,8 @@ impl RestoreInstaller {
         }
         // The files keep the columns of their time, even if the new manifest does not show that.
         let has_released_files = has_positional_encoding(&manifest);
-        let manifest =
-            manifest.into_schema(&collection.config.vectors, collection.get_schema_version());
+        let schema_version = self.select_schema_version(&map, collection, &manifest)?;
+        let manifest = manifest.into_schema(&collection.config.vectors, schema_version);
         if map.cluster_version < ClusterVersion::V4
             && !(has_released_files && has_positional_encoding(&manifest))
         {
@@ -176,6 +176,32 @@ impl RestoreInstaller {
             )));
         }
         Ok(manifest)
+    }
+
+    /// A snapshot of `collection` itself keeps its version if a name has been replaced since. Its shard
+    /// then serves only after it has logged the current schema, which removes the old column.
+    fn select_schema_version(
+        &self,
+        map: &ShardMap,
+        collection: &Collection,
+        manifest: &Manifest,
+    ) -> Result<MapVersion> {
+        let (sources, contents) = (&self.context.snapshot_sources, &self.restore.contents);
+        let is_own_snapshot = sources.get_cluster_id(contents)? == map.cluster_id
+            && sources.get_collection_id(contents)? == collection.id;
+        let version = manifest.get_schema_version();
+        let replaced_name = (collection.config.vectors.keys())
+            .find(|name| is_own_snapshot && collection.find_added_version(name) > Some(version));
+        match replaced_name {
+            None => Ok(collection.get_schema_version()),
+            Some(_) if map.cluster_version >= ClusterVersion::V5 => Ok(version),
+            // A founder of an earlier release would keep the column.
+            Some(name) => Err(Error::InvalidInput(format!(
+                "Vector `{name}` was removed and added again after the snapshot. Restore it into a \
+                 new collection, or finish the upgrade to cluster version {} first",
+                ClusterVersion::V5
+            ))),
+        }
     }
 
     async fn stage_files(

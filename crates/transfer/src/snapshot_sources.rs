@@ -9,7 +9,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_model::{
-    CollectionId, ContentHash, Error, GlobalShardId, Result, ShardId, VectorName,
+    ClusterId, CollectionId, ContentHash, Error, GlobalShardId, Result, ShardId, VectorName,
 };
 use liveshard_runtime::CachedBlocks;
 use liveshard_shard_map::SnapshotContents;
@@ -58,6 +58,8 @@ pub trait SnapshotSources: Send + Sync {
 
     /// Returns the collection that `contents` was taken from.
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId>;
+
+    fn get_cluster_id(&self, contents: &SnapshotContents) -> Result<ClusterId>;
 
     /// Returns an earlier state of the live shard `global_shard_id`, from which an install on this node
     /// takes the files that the shard still has.

@@ -210,6 +210,10 @@ impl Manifest {
         &self.schema
     }
 
+    pub fn get_schema_version(&self) -> MapVersion {
+        self.schema_version
+    }
+
     pub fn get_log_index(&self) -> u64 {
         self.log_index
     }

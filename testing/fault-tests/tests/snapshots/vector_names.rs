@@ -2,8 +2,11 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use futures::TryStreamExt;
+use liveshard_backup::ArchiveReader;
 use liveshard_fault_tests::*;
 use liveshard_model::*;
+use liveshard_node::export_orphan;
 use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{Command, VectorAction, VectorCommand};
 use liveshard_simulator::{Simulation, run_simulation};
@@ -436,6 +439,84 @@ fn shard_that_is_recreated_empty_gets_the_current_names() {
         write_vectors(&host, SOURCE, params, KEYS).await;
         check_vectors(cluster, SOURCE, params, KEYS).await;
     });
+}
+
+#[test]
+fn restore_of_a_lost_shard_omits_the_vectors_of_a_replaced_name() {
+    for (version, is_replaced) in [
+        (ClusterVersion::V5, true),
+        (ClusterVersion::V5, false),
+        (ClusterVersion::V4, true),
+    ] {
+        run_simulation(1, async |simulation| {
+            let fixture = Fixture::start_with_version(&simulation, 5, 1, version).await;
+            let (cluster, params) = (&fixture.cluster, get_dense_params());
+            Workload::create_collection(cluster, TARGET, 1, 1).await;
+            let lost_host = cluster.list_first_shard_hosts(TARGET).remove(0);
+            let host = cluster.get_host((lost_host.index + 1) % 5);
+            replace_name(&host, TARGET, params).await;
+            write_vectors(&host, TARGET, params, KEYS).await;
+            let snapshot = host.run_request(async |node| {
+                let scope = create_scope(TARGET, Some(0));
+                let info = node.create_snapshot(scope.clone(), false).await?.unwrap();
+                let (_, stream) = node.download_snapshot(scope, &info.name).await?;
+                stream.try_collect::<Vec<_>>().await
+            });
+            let archive = snapshot.await.unwrap().concat();
+            if is_replaced {
+                replace_name(&host, TARGET, params).await;
+            }
+            lost_host.machine.cut_power();
+            sleep(GUARANTEE_TIMEOUT).await;
+            let recovery = cluster.retry_request(|node| async move {
+                node.recover_shard(TARGET, ShardId(0), None, true).await
+            });
+            recovery.await;
+            check_vectors(cluster, TARGET, params, 0..0).await;
+            let (scope, input) = (create_scope(TARGET, Some(0)), create_upload(&archive));
+            let result = restore_scope(&host, scope, input, RestoreOptions::default()).await;
+            match version {
+                ClusterVersion::V4 => assert_error_contains(result, "was removed and added again"),
+                _ => {
+                    result.unwrap();
+                    let points = fixture.read_points(TARGET).await;
+                    assert_eq!(points.len(), KEYS.count());
+                }
+            }
+            let keys = if is_replaced { 0..0 } else { KEYS };
+            check_vectors(cluster, TARGET, params, keys).await;
+        });
+    }
+}
+
+#[test]
+fn export_of_an_orphan_has_the_vector_names_of_its_log() {
+    for is_removal in [false, true] {
+        run_simulation(1, async |simulation| {
+            let (fixture, host) = start_fixture(&simulation, 3).await;
+            let (cluster, params) = (&fixture.cluster, get_dense_params());
+            if is_removal {
+                replace_name(&host, SOURCE, params).await;
+            }
+            let collection = cluster.get_collection(SOURCE);
+            let _failpoints = fixture.hold_failpoints("write.complete_fences");
+            sleep(Duration::from_secs(1)).await;
+            if is_removal {
+                let tuning_patch = Payload::default();
+                submit_action(&host, VECTOR_NAME, VectorAction::Remove { tuning_patch }).await;
+            } else {
+                replace_name_in_map(cluster, params).await;
+            }
+            sleep(Duration::from_secs(1)).await;
+            let replica = collection.shards[0].find_replica(host.get_node_id());
+            let (id, runtime) = (replica.unwrap().replica_id, host.machine.restart_process());
+            let directory = format!("replicas/{id}");
+            let export = export_orphan(&runtime, directory.as_ref(), id, None).await;
+            let mut archive = ArchiveReader::new(export.unwrap().archive);
+            let index = archive.read_index().await.unwrap();
+            assert_eq!(index.config.vectors, collection.config.vectors);
+        });
+    }
 }
 
 #[test]
