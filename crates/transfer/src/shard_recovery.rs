@@ -311,6 +311,10 @@ async fn plan_recovery(
         }
     }
     survivors.sort_by_key(|survivor| Reverse((survivor.log.last_id, survivor.is_voter)));
+    let source_node_id = match map.is_decided_split_parent(global_shard_id.collection_id) {
+        true => select_parent_source(&survivors, source_node_id),
+        false => source_node_id,
+    };
     let running_count = survivors
         .iter()
         .filter(|survivor| survivor.is_voter)
@@ -352,6 +356,14 @@ async fn plan_recovery(
         source,
         retired_copy: selected_copy.map(|(copy, _)| copy),
         lost_node_ids: lost_members.iter().map(|member| member.node_id).collect(),
+    })
+}
+
+/// The operator has selected `source_node_id` for one child. All children start from the parent's
+/// cutover, which another survivor may have applied, so the selection decides only a conflict.
+fn select_parent_source(survivors: &[Survivor], source_node_id: Option<NodeId>) -> Option<NodeId> {
+    source_node_id.filter(|_| {
+        select_source(survivors, source_node_id).is_err() || select_source(survivors, None).is_err()
     })
 }
 

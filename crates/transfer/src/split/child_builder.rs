@@ -8,12 +8,15 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use futures::{FutureExt, future::try_join};
 use liveshard_model::{Error, GlobalShardId, Result, SpaceLevel};
 use liveshard_replica::{ChildStore, Derivation, ParentFork, ShardReplica, to_member};
-use liveshard_runtime::{Backoff, MemoryCharge};
+use liveshard_runtime::{Backoff, BulkClass, MemoryCharge};
 use liveshard_shard_map::{Replica, Shard, ShardMap, Split, SplitCommand, SplitStage};
-use liveshard_storage::{MANIFEST_FILE_NAME, Manifest, ReplicaStore};
+use liveshard_storage::{Checkpoint, MANIFEST_FILE_NAME, Manifest, ReplicaStore};
 use tokio::time::{sleep, timeout};
 
-use super::reports::{ChildPhase, ChildReport};
+use super::{
+    recovered_parent::find_independent_child,
+    reports::{ChildPhase, ChildReport},
+};
 use crate::{context::Context, origin_recorder::OriginRecorder, staging::Staging};
 
 /// An undecided split is cancelled after this many consecutive failures, if they span `FAILURE_TIMEOUT`.
@@ -81,7 +84,8 @@ impl ChildBuilder {
                 (Err(error), _) => Err(error),
             };
             let error = match result {
-                Ok(replica) => {
+                Ok(None) => break,
+                Ok(Some(replica)) => {
                     self.store = None;
                     self.stop_child().await;
                     return Some(replica);
@@ -152,11 +156,12 @@ impl ChildBuilder {
         )
     }
 
+    /// Returns `None` if the replica needs the files of a peer.
     async fn derive_from_parent(
         &mut self,
         split: &Split,
         parent: Arc<ShardReplica>,
-    ) -> Result<Arc<ShardReplica>> {
+    ) -> Result<Option<Arc<ShardReplica>>> {
         let context = self.context.clone();
         // Until it has deleted its foreign points, a child needs as much memory as its parent.
         let permit = context.child_permit.acquire().await;
@@ -202,8 +207,14 @@ impl ChildBuilder {
             never = self.yield_leadership() => match never {},
         };
         context.runtime.pass_failpoint("split.finish_child").await;
+        if let Some(node_id) =
+            find_independent_child(&context, self.key, derivation.get_parent()).await
+        {
+            tracing::warn!(%node_id, "the parent was recovered without a peer that has the child; copying that child");
+            return Ok(None);
+        }
         derivation.finish_child(self.key.shard_id).await?;
-        Ok(replica)
+        Ok(Some(replica))
     }
 
     /// Opens hard links to the files of a new checkpoint of `parent`.
@@ -242,8 +253,11 @@ impl ChildBuilder {
             .commit_manifest(fork.create_child_manifest())
             .await?;
         self.staging.finish_install().await?;
-        let store = ReplicaStore::open(storage, self.staging.get_replica_directory()).await?;
-        let store = ChildStore::new(store, split.id).await?;
+        let store = ReplicaStore::open(storage, self.staging.get_replica_directory()).await;
+        if let Err(Error::Internal(_)) = store {
+            verify_files(fork.get_checkpoint()).await;
+        }
+        let store = ChildStore::new(store?, split.id).await?;
         self.store = Some(store.clone());
         let hashes = Shard::compute_hash_range(self.key.shard_id, split.get_shard_count());
         let derivation = Derivation::new(fork, store.clone(), split.id, hashes)?;
@@ -370,6 +384,16 @@ impl ChildBuilder {
                 .entry(self.member.replica_id)
                 .or_default(),
         );
+    }
+}
+
+/// A child shares the inodes of its parent, which repairs only the files that it has failed to read itself.
+async fn verify_files(checkpoint: &Checkpoint) {
+    let descriptors = checkpoint.get_manifest().get_files().iter();
+    for file in descriptors.filter_map(|descriptor| checkpoint.get_file(descriptor.hash)) {
+        if let Err(error) = file.verify_content(BulkClass::Flush).await {
+            tracing::warn!(%error, "a file of the parent is corrupt");
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod child_builder;
 mod cutover;
 mod driver;
+mod recovered_parent;
 mod reports;
 
 pub(crate) use child_builder::ChildBuilder;

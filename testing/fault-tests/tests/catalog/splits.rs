@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, create_point, create_write_request};
 use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_shard_map::{Shard, SplitStage};
+use serde_json::json;
 
 use crate::scenario::*;
 
@@ -571,6 +573,141 @@ fn recovery_continues_from_the_parent_of_a_survivor_that_has_missed_the_end_of_t
             scenario.end_outage().await;
         });
     }
+}
+
+/// One of two survivors lacks the last writes of the parent, and the other has children with them.
+/// With `loses_parent_files`, those children are the only copy of these writes.
+fn check_recovery_with_lagging_survivor(loses_parent_files: bool) {
+    let layout = Layout::new(5, 1).with_replication_factor(5);
+    layout.with_rebuilds().run_scenario(async |scenario| {
+        let [first, second, third, current, lagging] = scenario.get_replica_hosts();
+        let parent = scenario.get_replica(&current).get_group().get_member();
+        scenario.workload.stop_clients().await;
+        let retirement = scenario.hold_on_all_hosts("split.retire");
+        let switch = start_and_hold(scenario, 2, "split.switch").await;
+        lagging.machine.kill_process();
+        scenario.upsert_scripted_keys(&first).await.unwrap();
+        drop(switch);
+        retirement.wait_for_hits(1).await;
+        for host in [first, second, third] {
+            host.machine.kill_process();
+        }
+        // The survivor must not rebuild its parent from its own log and the files of the other.
+        let copy = Probe::hold_on_hosts([&current], "transfer.fetch_manifest");
+        if loses_parent_files {
+            let (runtime, path) = (
+                current.machine.restart_process(),
+                format!("replicas/{}", parent.replica_id),
+            );
+            (runtime.get_reclaimer().move_to_trash(path.as_ref()).await).unwrap();
+            current.restart_process();
+        }
+        lagging.restart_process();
+        sleep_seconds(6.0).await;
+        scenario
+            .retry_request(|node| async move { node.recover_metadata(true).await })
+            .await;
+        for (shard_index, source_id) in [(0, Some(lagging.get_node_id())), (1, None)] {
+            let recovery = scenario.retry_request(|node| async move {
+                (node.recover_shard(COLLECTION, ShardId(shard_index), source_id, true)).await
+            });
+            recovery.await;
+        }
+        drop((retirement, copy));
+        scenario.wait_for_convergence().await;
+        scenario.wait_for_equal_replicas().await;
+        scenario.read_scripted_keys(&lagging).await.unwrap();
+        scenario.end_outage().await;
+    });
+}
+
+#[test]
+fn source_peer_of_one_child_takes_no_write_from_the_parent() {
+    check_recovery_with_lagging_survivor(false);
+}
+
+#[test]
+fn child_of_a_recovered_parent_copies_a_peer_that_has_an_earlier_cutover() {
+    check_recovery_with_lagging_survivor(true);
+}
+
+#[test]
+fn split_repairs_the_corrupt_point_table_of_a_parent() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [_, host] = scenario.get_replica_hosts();
+        scenario.workload.stop_clients().await;
+        let probe = Probe::hold_on_hosts([&host], "split.fork_parent");
+        start_split(scenario, 2).await;
+        sleep_seconds(20.0).await;
+        let disk = host.machine.get_disk();
+        let mut paths = disk.list_files("replicas");
+        paths.retain(|path| {
+            let content = disk.get_file_content(path).unwrap();
+            content.windows(8).any(|window| window == b"LSPOINTS")
+        });
+        assert!(!paths.is_empty());
+        paths.iter().for_each(|path| disk.flip_bit(path, 0));
+        drop(probe);
+        scenario.end_outage().await;
+        assert_shard_count(scenario, 2).await;
+    });
+}
+
+#[test]
+fn children_of_different_checkpoints_repair_each_other_by_records() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let hosts: [Host; 3] = scenario.get_replica_hosts();
+        let probes =
+            (hosts.each_ref()).map(|host| Probe::hold_on_hosts([host], "split.fork_parent"));
+        start_split(scenario, 2).await;
+        for probe in probes {
+            sleep_seconds(2.0).await;
+            drop(probe);
+        }
+        assert_shard_count(scenario, 2).await;
+        scenario.workload.stop_clients().await;
+        let (keys, format_marker) = (Vec::from_iter(200..224), |key| format!("marker_{key}"));
+        let points = Vec::from_iter(keys.iter().map(|&key| {
+            let (mut point, payload) = (create_point(key, 1), json!({"text": format_marker(key)}));
+            point.payload = Payload::from_object(payload.as_object().unwrap());
+            point
+        }));
+        let request = WriteRequest::Upsert(points);
+        let write = hosts[0].run_request(async |node| node.write_points(COLLECTION, request).await);
+        write.await.unwrap();
+        sleep_seconds(20.0).await;
+        for &key in &keys {
+            let (disk, marker) = (
+                hosts[key as usize % 3].machine.get_disk(),
+                format_marker(key),
+            );
+            let location = disk.list_files("replicas").into_iter().find_map(|path| {
+                let content = disk.get_file_content(&path)?;
+                let offset =
+                    (content.windows(marker.len())).position(|text| text == marker.as_bytes());
+                Some((path, offset? as u64))
+            });
+            let (path, offset) = location.unwrap();
+            disk.flip_bit(path, offset);
+        }
+        let count_corrupt_records = async || {
+            let mut corrupt_count = 0;
+            for (host, shard_index) in hosts.iter().cartesian_product(0..2) {
+                let replica = host.find_replica(scenario.get_shard(shard_index).key);
+                let view = replica.unwrap().get_store().load_view();
+                for row in view.get_live_rows().iter() {
+                    corrupt_count += usize::from(view.read_payloads(&[row]).await.is_err());
+                }
+            }
+            corrupt_count
+        };
+        assert_eq!(count_corrupt_records().await, keys.len());
+        sleep_seconds(120.0).await;
+        assert_eq!(count_corrupt_records().await, 0);
+        let deletion = (scenario.workload).write_keys(&hosts[0], &keys, Write::Delete);
+        deletion.await.unwrap();
+        scenario.end_outage().await;
+    });
 }
 
 #[test]
