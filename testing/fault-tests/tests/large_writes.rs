@@ -61,10 +61,11 @@ fn large_filter_is_logged_only_for_points_that_change_during_the_write() {
         let (deletion_index, change_index) =
             tokio::try_join!(write_points(&host, deletion), change_points).unwrap();
         assert!(change_index < deletion_index);
-        // Two copies of the filter: a value takes 3 bytes, and the WAL first fills its file with zeros.
+        // Two copies of the filter and their mirrors: a value takes 3 bytes, and the WAL first fills its
+        // file with zeros.
         let byte_count = count_written_bytes() - initial_bytes;
         assert!(
-            byte_count < 4 * 3 * FILTER_VALUE_COUNT as u64,
+            byte_count < (4 + 2) * 3 * FILTER_VALUE_COUNT as u64,
             "{byte_count} bytes"
         );
 
