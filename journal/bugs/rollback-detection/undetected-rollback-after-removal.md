@@ -24,4 +24,4 @@ so a removal needs `recover without-peer`.
 **What remains.** A copy from the few seconds around B's stop, or from a time without any peer, equals the disk after a power loss of all nodes. So does a disk that an earlier
 release wrote. An empty node at C's address still ends the wait. Two of three disks are then lost, which G1 does not cover. A node that is rejected after a waiver still gives up its replicas; their files move to `outdated/`, and are deleted only with a proof.
 
-**Test.** `disk_that_only_the_lost_node_could_confirm_prevents_its_removal`.
+**Tests.** `disk_that_only_the_lost_node_could_confirm_prevents_its_removal`. `old_disk_beside_an_emptied_one_answers_no_read` is an expected failure.

@@ -243,20 +243,26 @@ fn recovery_continues_from_the_replica_of_a_returning_node() {
     }
 }
 
+/// Returns a stopped host that has forgotten a write, a running one that missed it, and a stopped one that has it.
+async fn roll_back_without_witness(simulation: &Simulation) -> (Workload, [Host; 3]) {
+    let cluster = TestCluster::start(simulation, 3).await;
+    let workload = load_collection(&cluster, 3).await;
+    let [restored, lagging, lost] = [0, 1, 2].map(|index| cluster.get_host(index));
+    sleep(GUARANTEE_TIMEOUT).await;
+    lagging.machine.cut_power();
+    sleep(Duration::from_secs(3)).await;
+    let image = restored.machine.get_disk().save_image();
+    old_disk::write_key(&workload, &lost).await;
+    stop_hosts(&[restored.clone(), lost.clone()]).await;
+    restored.machine.get_disk().restore_image(&image);
+    lagging.restart_process();
+    (workload, [restored, lagging, lost])
+}
+
 #[test]
 fn disk_that_only_the_lost_node_could_confirm_prevents_its_removal() {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 3).await;
-        let workload = load_collection(&cluster, 3).await;
-        let [restored, lagging, lost] = [0, 1, 2].map(|index| cluster.get_host(index));
-        sleep(GUARANTEE_TIMEOUT).await;
-        lagging.machine.cut_power();
-        sleep(Duration::from_secs(3)).await;
-        let image = restored.machine.get_disk().save_image();
-        old_disk::write_key(&workload, &lost).await;
-        stop_hosts(&[restored.clone(), lost.clone()]).await;
-        restored.machine.get_disk().restore_image(&image);
-        lagging.restart_process();
+        let (workload, [restored, lagging, lost]) = roll_back_without_witness(&simulation).await;
         // The second process must not take the peers of the first one for evidence.
         for _ in 0..2 {
             restored.restart_process();
@@ -265,5 +271,19 @@ fn disk_that_only_the_lost_node_could_confirm_prevents_its_removal() {
         }
         lost.restart_process();
         workload.finish_and_check().await;
+    });
+}
+
+/// A known issue; see `journal/bugs/rollback-detection/undetected-rollback-after-removal.md`.
+#[test]
+#[should_panic(expected = "the count lacks the acknowledged write")]
+fn old_disk_beside_an_emptied_one_answers_no_read() {
+    run_seeds(async |simulation| {
+        let (workload, [restored, lagging, lost]) = roll_back_without_witness(&simulation).await;
+        restored.restart_process();
+        lost.restart_with_empty_disk();
+        sleep(15 * GUARANTEE_TIMEOUT).await;
+        let result = workload.count_keys(&lagging, Some(&[0])).await;
+        assert_ne!(result, Ok(0), "the count lacks the acknowledged write");
     });
 }
