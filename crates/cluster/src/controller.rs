@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     Membership, crash_loops::CrashLoopDetector, majority_changes::collect_durable_versions,
     map_store::wait_for_map, metadata::Voter, reports::collect_reports,
-    slow_replicas::SlowReplicaDetector,
+    slow_replicas::SlowReplicaDetector, slow_transfers::SlowTransferDetector,
 };
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(100);
@@ -126,6 +126,7 @@ struct Controller<'a> {
     failures: BTreeMap<(GlobalShardId, NodeId), TargetFailures>,
     crash_loops: CrashLoopDetector,
     slow_replicas: SlowReplicaDetector,
+    slow_transfers: SlowTransferDetector,
     /// Since when the shard of each running transfer has been unavailable.
     outage_times: BTreeMap<TransferId, Instant>,
 }
@@ -143,6 +144,7 @@ impl<'a> Controller<'a> {
             failures: BTreeMap::new(),
             crash_loops: CrashLoopDetector::new(membership.options.policy.rebuild_delay),
             slow_replicas: SlowReplicaDetector::new(membership.options.policy.rebuild_delay),
+            slow_transfers: SlowTransferDetector::default(),
             outage_times: BTreeMap::new(),
         }
     }
@@ -163,6 +165,8 @@ impl<'a> Controller<'a> {
         observations.blocked_transfer_ids = self.list_blocked_transfers(&map, &observations);
         let get_lag = |replica_id| self.membership.transport.get_replica_lag(replica_id);
         observations.slow_replicas = self.slow_replicas.list_slow_replicas(&map, get_lag);
+        observations.overdue_transfer_ids =
+            (self.slow_transfers).list_overdue_transfers(&map, &observations.shard_byte_counts);
         observations.time_since_last_join =
             (self.node_times.values().max()).map_or(Duration::ZERO, Instant::elapsed);
         observations.backoff_failure_counts = (self.failures.iter())

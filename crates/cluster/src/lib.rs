@@ -47,6 +47,7 @@ mod removals;
 mod reports;
 mod restrictions;
 mod slow_replicas;
+mod slow_transfers;
 mod stopped_upgrade;
 mod unknown_voters;
 mod upgrade;

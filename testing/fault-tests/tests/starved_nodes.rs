@@ -6,6 +6,7 @@ use futures::future::join_all;
 use liveshard_fault_tests::{Host, REBUILD_DELAY, TestCluster, Workload};
 use liveshard_history::Write;
 use liveshard_model::{NodeId, Service};
+use liveshard_shard_map::Transfer;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use tokio::time::{Instant, sleep};
 
@@ -254,4 +255,49 @@ fn slow_node_delegates_its_wide_searches_and_is_no_delegate() {
         assert_eq!(counters[0].get_hit_count(), 0);
         workload.check_history();
     });
+}
+
+/// The first rebuild shows the usual duration. An endpoint of the second one then becomes slow.
+#[test]
+fn overdue_rebuild_restarts_without_its_slow_source_or_target() {
+    for (is_source, latency_ms) in [(true, 30), (false, 30), (false, 1)] {
+        run_simulation(0, async |simulation| {
+            let (cluster, workload, hosts) = start_shard(&simulation, 9, REBUILD_DELAY).await;
+            let get_shard = || cluster.get_collection(NAME).shards[0].clone();
+            let is_rebuilt = |node_id| {
+                get_shard().find_replica(node_id).is_none() && get_shard().transfer.is_none()
+            };
+            let leader_id = fetch_metadata_leader(&hosts[0]).await;
+            let mut lost_hosts = (hosts[..3].iter()).filter(|host| host.get_node_id() != leader_id);
+            let mut kill_replica = || {
+                let host = lost_hosts.next().unwrap();
+                let node_id = host.get_node_id();
+                host.machine.kill_process();
+                node_id
+            };
+            let lost_id = kill_replica();
+            wait_until(4 * REBUILD_DELAY, || is_rebuilt(lost_id)).await;
+
+            let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+            let holds = failpoints.map(|set| set.hold_failpoint("transfer.write_chunk"));
+            let holds = Vec::from_iter(holds);
+            let lost_id = kill_replica();
+            wait_until(2 * REBUILD_DELAY, || get_shard().transfer.is_some()).await;
+            let get_transfer = || get_shard().transfer.clone().unwrap();
+            let first_transfer = get_transfer();
+            let list_endpoints = |transfer: &Transfer| {
+                [transfer.to_request().added_node_id, transfer.source_node_id].map(Option::unwrap)
+            };
+            let slow_id = list_endpoints(&first_transfer)[usize::from(is_source)];
+            set_latency_ms(&cluster, &cluster.find_host(slow_id).unwrap(), latency_ms);
+            sleep(20 * ONE_SECOND).await;
+
+            let (transfer, is_slow) = (get_transfer(), latency_ms > 1);
+            assert_eq!(transfer.id != first_transfer.id, is_slow);
+            assert_eq!(list_endpoints(&transfer).contains(&slow_id), !is_slow);
+            drop(holds);
+            wait_until(4 * REBUILD_DELAY, || is_rebuilt(lost_id)).await;
+            workload.finish_and_check().await;
+        });
+    }
 }

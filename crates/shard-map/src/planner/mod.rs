@@ -53,6 +53,8 @@ pub struct Observations {
     pub timed_out_node_ids: BTreeSet<NodeId>,
     /// The nodes whose heartbeats take several times as long as those of the median node.
     pub slow_node_ids: BTreeSet<NodeId>,
+    /// The running copies that have taken several times as long as earlier ones of their size.
+    pub overdue_transfer_ids: BTreeSet<TransferId>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(GlobalShardId, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.

@@ -120,7 +120,34 @@ impl<'a> Scheduler<'a> {
         } else if let Some(transfer_id) = self.find_blocking_drop(shard) {
             let reason = "Another replica of the shard must be rebuilt first";
             (self.commands).push(Command::abort_transfer(shard.key, transfer_id, reason));
+        } else if let Some(command) = self.plan_restart_on_faster_nodes(shard) {
+            self.commands.push(command);
         }
+    }
+
+    /// Aborts an overdue rebuild from or to a slow node, if its successor can start now without one.
+    fn plan_restart_on_faster_nodes(&mut self, shard: &Shard) -> Option<Command> {
+        let planner = self.planner;
+        let transfer = shard.transfer.as_ref().filter(|transfer| {
+            transfer.is_running()
+                && transfer.cause == TransferCause::Rebuild
+                && (planner.observations.overdue_transfer_ids).contains(&transfer.id)
+        })?;
+        let find_slow_node = |request: TransferRequest| {
+            (request
+                .source_node_id
+                .into_iter()
+                .chain(request.added_node_id))
+            .find(|&node_id| planner.is_slow(node_id))
+        };
+        let slow_id = find_slow_node(transfer.to_request())?;
+        let successor = self.plan_rebuild(shard)?;
+        let reason = format!("Peer {slow_id} is slow, so the rebuild restarts without it");
+        (successor.added_node_id.is_some()
+            && find_slow_node(successor).is_none()
+            // `plan_aborts` has the command for a transfer with another reason.
+            && (planner.find_abort_reason(shard, &transfer.to_request())).is_none())
+        .then(|| Command::abort_transfer(shard.key, transfer.id, reason))
     }
 
     /// Returns a rebuild that can start if the shard has no transfer.
