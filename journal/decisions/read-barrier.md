@@ -113,3 +113,19 @@ peer's answers. A leader, and a follower without a write in flight, ask another 
 halves every 4 s, so a recovered one is tried again. Any quorum confirms a read, so the choice affects only the latency.
 
 A simulated test shows the choice. **Its gain on real machines was not measured alone.**
+
+## Requests in flight
+
+On 120 machines, a starved node sent 8,000 packets/s, and TCP handshakes with it took 71 to 103 ms. A peer whose answer was overdue got a new request every millisecond from each partner.
+The figures are for one dead and one starved replica among [24 processes](slow-machines.md#a-starved-machine), with all other changes in place.
+
+| Requests in flight | Packets of the starved node per window | Mean barrier in ms | Search p50, p99 in ms |
+| --- | --- | --- | --- |
+| 64, 1 ms apart | 88,000, at the limit | 200 | 88% failed |
+| 1 | 21,900 | 46 | 64, 112 |
+| 4, a quarter of the peer's latency and at least 8 ms apart (chosen) | 22,600 to 22,900 | 32 to 38 | 44 to 51, 80 to 103 |
+
+One request was built first, in "Keep one barrier request in flight per peer". A read then waits for the request before its own, so up to two round trips. Peers that answer within 8 ms still get one at a time.
+
+A lost request must not block the queue. A reconnection releases it, and so does a timeout of 500 ms. A retry's queries wait behind the earlier ones, so a read now also wakes when an earlier attempt is answered.
+Among overdue voters it prefers the one that has been silent for the shortest time, which is not the dead one.

@@ -54,3 +54,23 @@ six times as many, so they were not kept.
 Routing balances only the replicas of one shard, and those are on nodes with equal replica counts. Mixing the counts
 was not built. Among 120 nodes only 48 hold a single replica, so 16 of 64 shards would still be on three nodes with
 two, whose load stays the same unless they serve their shards separately, at the cost of more parts.
+
+## One cost without the barrier
+
+Beside a dead replica, the healthy one's barrier waits for the starved one. Both then looked equally slow, by their latencies and by their pending reads. From cluster version 5, a part reports its barrier's time.
+
+A node's cost is 1 ms, plus the recent peak of its heartbeat round trips, plus the mean of its calls without barrier and round trip. A coordinator ignores replicas that cost 1.4 to 2 times the cheapest one.
+Each has its own factor, so they leave a node one by one. Among the rest, the earlier policies apply. A hedge waits at least twice the cost of the replica that would serve it.
+
+This replaces the weights above, those by [round trips](slow-machines.md), the CPU monitor and the early hedges. Reporting the barrier alone cut the starved replica's scans from 176 to 18 per window, and the
+search p99 from 120 to 87 ms. In the simulator, they fell from 26% to under 5%.
+
+| Option | Result |
+| --- | --- |
+| Multiplying by the node's runnable parts, as C3 and Prequal do | Not built. The call's time already contains its queue. A coordinator with few reads learns of a full queue later than a reported length would tell it. |
+| A penalized node as the last choice, as before | Not kept: one hedge that won by chance would send all reads to the starved replica. A penalty triples the cost and adds 5 ms. |
+| The mean round trip instead of its peak | Not built: a starved node answers promptly once it has no scans, and would get them back at once. |
+
+Wrong guess, in a test: that delays of 15 ms on all other nodes would bring reads back to one whose round trips are 12 ms longer. An unused node is assumed to be as busy as the mean, so that needs longer queues.
+
+**The balance of a saturated cluster without the CPU weights was not measured on real machines.** With 24 processes at 1,200 searches/s and no fault, single runs had a p99 of 171 ms with the old routing and 101 with the new.

@@ -64,3 +64,53 @@ Wrong guess: that choosing the best of three replicas would bring a round near t
 second best. With a quarter of the machines slow, that is a slow one in 16% of the groups, and thus in almost every search. Only leases would avoid it, and they need clocks.
 
 A slow machine's heartbeats still time out after 300 ms under overload, which closes its connections. A timeout that grows with the round trip was not built, because it would also delay the detection of real failures.
+
+## A starved machine
+
+The weights by round trips, the stolen time and the early hedges above are [replaced](read-routing.md#one-cost-without-the-barrier). They did not prevent [an outage](../bugs/network/starved-survivor.md).
+
+### Measuring slowness
+
+| Measure | Result |
+| --- | --- |
+| A node's own median round trip | Not built. Under a CPU quota, a node sends heartbeats only while it runs, and so misses most of its pauses. |
+| The median of what its peers measure | Chosen. A heartbeat carries the sender's measurement, and its response the median. Of two reports it takes the lower one. |
+
+Each measurement is a peak with a half-life of 5 s, which is the only backoff. A leader hands over to a voter whose value is a third of its own, after 10 ms are subtracted. It does not set `avoids_leadership`:
+that delays a candidate by 250 to 500 ms, and would refuse the handover of a leader that shuts down. So elections are unchanged.
+
+### Each change's own gain
+
+`slow_machines/measure_starved_node.py` starves the leader of a shard among 24 processes, and then cuts off one of its followers. [The manual](../../docs/slow-machines.md#measurements) has the setup, and compares the releases.
+One debug binary had temporary switches. Each row is one run with one change switched off, on a machine with a load average above 100. The fault begins inside the window, so the p99 of the starved leader is mostly
+that of the seconds before its handover, and is noisy. The p99 of the median second shows the later state.
+
+| Switched off | Starved leader: p99, and p99 of the median second, in ms | Beside a dead replica: p50, p99 in ms | Failed requests | Packets of the starved node, in thousands |
+| --- | --- | --- | --- | --- |
+| Nothing, three runs | 107 to 175, 43 to 58 | 44 to 51, 80 to 103 | 0 | 20 to 21, 23 |
+| Few barrier requests in flight | 721, 57 | Most failed | 63, 5,301 | 33, 88 |
+| Handovers, and all other uses of the median | 182, 111 | 49, 145 | 0 | 43, 40 |
+| The barrier's time in responses | 70, 46 | 48, 120 | 0 | 19, 24 |
+| Forwarding the slow node's searches | 177, 83 | 48, 86 | 0 | 25, 28 |
+| Suspect peers | 83, 48 | 49, 108 | 0 | 19, 23 |
+| The longer heartbeat timeout | 66, 47 | 48, 86 | 0 | 19, 23 |
+
+The last two [matter only once heartbeats are late](suspect-peers.md), which the other changes prevented in these runs. In the simulator, a survivor that pauses for 600 ms of each second fails the test without the first of them.
+The barrier and suspect peers together, without the rest, already failed no request, at a p50 of 97 and a p99 of 327 ms beside the dead replica.
+
+Forwarding lost above, where the coordinator was only busier than its delegate. From a node that is clearly slower, it saves a round trip and a fifth of its packets.
+
+### Copies
+
+A rebuild from or to a slow node restarts after three times the median time per byte of the last 32 copies. The controller needs no progress report for that, and wastes at most one usual copy. Aborting as soon as a node is slow was not built:
+a copy that waits for its disk would lose its progress for nothing. A new node that the alignment of replica sets selects keeps its copy. **This was tested only in the simulator.**
+
+### What remains
+
+- **The search p99 beside one dead and one starved replica is 3 times the baseline, against a goal of 2.** A barrier must reach the starved node, and 30 ms plus a baseline of 26 to 35 is already about twice that. With only a CPU quota of 0.12, it was 3.6 times.
+  The starved voter could promise to form no quorum without the healthy one, which could then read alone. But without clocks only the healthy one can release that promise, so its loss would stop the shard after the dead replica has returned. Not built.
+  `search_latency_stays_under_twice_its_baseline_beside_a_dead_and_a_slow_replica` is an expected failure.
+- **An overloaded node still fails its own clients' requests.** At 1,200 searches/s, the window in which the leader began to starve had 727 failed requests and a collection change of 6.7 s. Without client requests to that node,
+  none failed, and a change needed 4.1 s to show on it. Release 0.4.0 failed 139 there, but as a release build, which the same CPU quota starves less; a regression is not ruled out. Beside the dead replica it failed 6,389, and this one none.
+- **At 1,500 packets/s the starved node is as good as dead,** and the shard beside the dead replica is unavailable: 5,105 failed requests, against 5,933 with 0.4.0. The node needs about 1,200 packets/s without scans, presumably mostly heartbeats.
+  Each peer that finds it late also has three others check it for a relay. Fewer heartbeats and checks for a slow peer were not tried.

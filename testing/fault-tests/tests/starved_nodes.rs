@@ -301,3 +301,26 @@ fn overdue_rebuild_restarts_without_its_slow_source_or_target() {
         });
     }
 }
+
+/// Each barrier needs an answer of the slow replica. See `docs/slow-machines.md`.
+#[test]
+#[should_panic(expected = "exceeds twice the baseline")]
+fn search_latency_stays_under_twice_its_baseline_beside_a_dead_and_a_slow_replica() {
+    run_simulation(0, async |simulation| {
+        let (cluster, workload, hosts) = start_shard(&simulation, 6, 100 * REBUILD_DELAY).await;
+        let measure_max_latency = async || {
+            send_requests(&workload, &hosts[3..], 5 * ONE_SECOND).await;
+            workload.take_statistics();
+            send_requests(&workload, &hosts[3..], 5 * ONE_SECOND).await;
+            workload.take_statistics().max_read_latency
+        };
+        let baseline = measure_max_latency().await;
+        set_latency_ms(&cluster, &hosts[1], 30);
+        hosts[2].machine.kill_process();
+        let latency = measure_max_latency().await;
+        assert!(
+            latency < 2 * baseline,
+            "{latency:?} exceeds twice the baseline of {baseline:?}"
+        );
+    });
+}
