@@ -15,7 +15,7 @@ Only the chosen option of each table was built.
 
 A stale map could also refuse a filter whose index has just been acknowledged, so a refusal is confirmed with the current parameters.
 The limits are in the tuning JSON, which already has merge patches and travels through snapshots, backups and `migrate`. A collection
-without them costs one substring search. `migrate` would be refused by the limits that it has just copied, so its lock suspends them.
+without them costs one substring search. `migrate` would be refused by the limits that it has just copied, so its lock suspended them, at first [for all clients](../bugs/api/migration-lock-suspended-strict-mode.md).
 
 Rates count per node. Counting per replica, as Qdrant does, would let a write fail on some of its shards. A size is measured at most once a second, unless the
 writes that the node has admitted since could have reached a limit. Only a measurement refuses, so a deletion frees room at once.

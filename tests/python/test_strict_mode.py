@@ -2,12 +2,13 @@
 
 import os
 import signal
+import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from dev_cluster import DevCluster, fetch_result
+from dev_cluster import BINARY_PATH, DevCluster, fetch_result
 from qdrant_client import QdrantClient, models
 from qdrant_client.common.client_exceptions import ResourceExhaustedResponse
 from reference import build_match_filter, expect_error
@@ -249,6 +250,23 @@ def test_size_limit_admits_writes_beside_an_unavailable_shard(tmp_path: Path) ->
             client.upsert("products", create_points(1, point_id))
     finally:
         cluster.kill_nodes()
+
+
+def test_only_the_lock_holder_is_exempt(cluster: DevCluster, name: str, tmp_path: Path) -> None:
+    client, url = cluster.connect_client(0, "rest"), cluster.get_url(0)
+    source_name = f"{name}-source"
+    create_collection(client, source_name)
+    create_collection(client, name, max_query_limit=1)
+    client.upsert(source_name, create_points(5))
+    command = [BINARY_PATH, "migrate", source_name, f"--target-collection={name}", f"--url={url}"]
+    command += [f"--source-url={url}", "--update", "--overwrite", "--keep-lock"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    client.delete_collection(source_name)
+    assert client.count(name).count == 5
+    with expect_error(400, '"limit"'):
+        client.scroll(name, limit=2)
+    path = f"/collections/{name}/points/scroll?migration_token=00000000-0000-4000-8000-000000000001"
+    assert "Limit exceeded" in cluster.connect_http(0).post(path, json={"limit": 2}).text
 
 
 def test_rates_are_limited_separately(client: QdrantClient, name: str) -> None:

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{Error, Result};
+use liveshard_model::{Error, MigrationToken, Result};
 
 use crate::{
     monitoring::RequestTrace,
@@ -23,6 +23,8 @@ pub(crate) struct ClientContext {
     pub access: Access,
     /// The `timeout` parameter.
     pub timeout: OnceLock<Duration>,
+    /// The parameter of a REST request.
+    pub migration_token: OnceLock<MigrationToken>,
     pub usage: Arc<UsageTable>,
     pub trace: Arc<RequestTrace>,
 }

@@ -120,7 +120,7 @@ fn create_token_pair(token: MigrationToken) -> (&'static str, String) {
 pub struct RemoteCollection {
     client: RestClient,
     name: String,
-    /// Accompanies every update.
+    /// Accompanies every update, and every read of points, which it exempts from strict mode.
     token: Option<MigrationToken>,
     is_target: bool,
 }
@@ -363,7 +363,8 @@ impl RemoteCollection {
             Consistency::Majority => "majority",
             Consistency::All => "all",
         };
-        let query_pairs = [("consistency", consistency.to_owned())];
+        let mut query_pairs = vec![("consistency", consistency.to_owned())];
+        query_pairs.extend(self.token.map(create_token_pair));
         let request = self
             .build_request(Method::POST, subpath, &query_pairs)?
             .json(body);

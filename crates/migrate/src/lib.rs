@@ -107,7 +107,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
         let (is_verification, is_read_only) = (pass.verify, pass.is_read_only());
         let is_filtered = pass.get_effective_filter().is_some();
         let collection = RemoteCollection::new(source_client, &pass.collection);
-        let target = RemoteCollection::from_target(target_client, target_name).with_new_token();
+        let mut target = RemoteCollection::from_target(target_client, target_name);
         eprintln!(
             "Source: {:?}\nTarget: {:?}",
             collection.get_location(),
@@ -116,6 +116,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
         check_target_server(&target).await?;
         if !is_read_only {
             check_lock_support(&target).await?;
+            target = target.with_new_token();
         }
         let source =
             Source::inspect_collection(collection, source.source_peer_url, pass.batch_size)

@@ -39,9 +39,13 @@ pub trait Service:
     /// Returns whether the collection existed. Without `force`, each of its shards needs a quorum.
     async fn delete_collection(&self, name: &str, force: bool) -> Result<bool>;
     async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig>;
-    /// Resolves `name` in the node's own map, which may be stale. Omits a collection under a migration
-    /// lock, to which strict mode does not apply.
-    fn find_unlocked_collection(&self, name: &str) -> Option<Arc<dyn CollectionView>>;
+    /// Resolves `name` in the node's own map, which may be stale. Omits a collection whose migration
+    /// lock has `token`, because strict mode does not apply to that migration.
+    fn find_limited_collection(
+        &self,
+        name: &str,
+        token: Option<MigrationToken>,
+    ) -> Option<Arc<dyn CollectionView>>;
     async fn measure_collection(&self, name: &str) -> Result<CollectionSize>;
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo>;
     /// Creates or replaces the payload index of `key`, or deletes it if `schema` is `None`.

@@ -102,10 +102,15 @@ impl Service for Node {
             .clone())
     }
 
-    fn find_unlocked_collection(&self, name: &str) -> Option<Arc<dyn CollectionView>> {
+    fn find_limited_collection(
+        &self,
+        name: &str,
+        token: Option<MigrationToken>,
+    ) -> Option<Arc<dyn CollectionView>> {
         let map = self.get_cluster()?.load_map();
         let collection = map.resolve_name(name)?;
-        (map.get_migration_lock(collection.id).is_none()).then(|| collection.clone() as _)
+        let lock = map.get_migration_lock(collection.id);
+        (lock.is_none_or(|lock| Some(lock.token) != token)).then(|| collection.clone() as _)
     }
 
     async fn measure_collection(&self, name: &str) -> Result<CollectionSize> {

@@ -50,12 +50,16 @@ impl Call {
             .await
             .map_err(|rejection| Error::InvalidInput(rejection.body_text()))?;
         let body = read_body(body).await?;
-        Ok(Self {
+        let call = Self {
             service,
             path_params,
             uri: parts.uri,
             body,
-        })
+        };
+        if let Some(token) = call.parse_migration_token()? {
+            ClientContext::read_current(|client| *client.migration_token.get_or_init(|| token))?;
+        }
+        Ok(call)
     }
 
     pub fn find_path_param(&self, name: &str) -> Option<&str> {

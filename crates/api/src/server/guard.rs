@@ -195,6 +195,7 @@ impl Protocol {
             timeout: deadline
                 .find_parameter()
                 .map_or_else(OnceLock::new, OnceLock::from),
+            migration_token: OnceLock::new(),
             usage: server.usage.clone(),
             trace,
         };

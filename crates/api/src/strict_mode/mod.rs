@@ -67,7 +67,9 @@ pub(crate) async fn admit_request(
     name: &str,
     request: Request<'_>,
 ) -> Result<Admission> {
-    let Some(collection) = service.find_unlocked_collection(name) else {
+    let token =
+        ClientContext::read_current(|client| client.migration_token.get().copied()).unwrap_or(None);
+    let Some(collection) = service.find_limited_collection(name, token) else {
         return Ok(Admission::default());
     };
     trace_request(&collection, request);

@@ -22,7 +22,7 @@ impl UsageTable {
         let mut entries = self.0.lock();
         if !entries.contains_key(&id) && entries.len().is_power_of_two() {
             entries.retain(|&id, (name, _)| {
-                (service.find_unlocked_collection(name))
+                (service.find_limited_collection(name, None))
                     .is_some_and(|collection| collection.get_id() == id)
             });
         }

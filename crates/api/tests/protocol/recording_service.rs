@@ -148,7 +148,11 @@ impl Service for RecordingService {
             .ok_or(Error::NotFound(name.into()))
     }
 
-    fn find_unlocked_collection(&self, _: &str) -> Option<std::sync::Arc<dyn CollectionView>> {
+    fn find_limited_collection(
+        &self,
+        _: &str,
+        _: Option<MigrationToken>,
+    ) -> Option<std::sync::Arc<dyn CollectionView>> {
         None
     }
 
