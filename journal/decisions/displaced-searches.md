@@ -27,3 +27,21 @@ A category contradicts the first assumption. Multi-valued fields, overlapping `s
 | Continue with the rows of the first attempt | Not built. Its arbitrary lists would take the early probe indexes, on which the late rows depend. The discarded work is at most one round. |
 | Send a displaced query to the converging round if it is far from its best rows | Every distant query then scanned all matches: 150 to 190 ms among 5 million, on an overloaded machine. Without it, the recall tests had the same results. It now takes rows far from their centroids, or an arbitrary order of the lists. |
 | Correct a lazy filter's estimate like the others, at 0.4 | Not built. Geo and text estimates are upper bounds, and each overestimate would materialize the filter. |
+
+## Results
+
+The machine had a load average of 100 to 230 throughout. Nothing was measured at 2 billion points, where a sweep of all groups is calculated at 6 ms per column and shard.
+
+- Among 10.6 million points, 0 of 100 searches were short. Among 1.2 million, the recall was 1.000 at the first budget and 0.992 after calibration. Both runs preceded the change of the row "Send a displaced query".
+- Beside release 0.4.0 at cluster version 4, with a probe budget, 900 searches through each of three nodes returned the old hits.
+
+The cost of all search fixes of this release, in three alternating runs of `liveshard-bench steady --shop-queries --points 110000 --nodes 8 --shards 8 --replication-factor 1`, at 100 searches/s
+and without writes, so with the first budget. No request failed.
+
+| Searches | Per CPU-second, 0.4.0 | Now | Recall@10, 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| Unfiltered | 205, 180, 192 | 187, 193, 166 | 0.955, 0.941, 0.960 | 0.982, 0.984, 0.985 |
+| Four filters | 124, 110, 131 | 113, 101, 98 | 0.987, 0.989, 0.996 | 0.997, 0.997, 0.996 |
+
+That is 5% and 14% fewer searches, with [a larger first budget](../bugs/search/recall-under-a-probe-budget.md). At equal budgets of 135 or more, the index's time for a million real vectors was within the noise.
+At a budget of 45, a category filter on one node took two to four times as long, before that same change.
