@@ -133,6 +133,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Storage layout: one row space per replica](decisions/storage-layout.md)
 - [Record files: the same vector files on every replica](decisions/storage-record-files.md)
 - [Strict mode and JWTs](decisions/strict-mode-and-jwts.md)
+- [A late heartbeat closes nothing](decisions/suspect-peers.md)
 - [Tagged fields for new metadata](decisions/tagged-metadata.md)
 - [Text analysis, scoring and keyword prefixes](decisions/text-indexes.md)
 - [Where the time goes on 120 machines](decisions/time-use.md)
@@ -148,6 +149,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [How many lists to probe and how many rows to rescore](decisions/vector-search-effort.md)
 - [A copy is given up only beside verified ones](decisions/verified-copies.md)
 - [The cost of a search outside the index](decisions/wakeups.md)
+- [Mirrors for the WAL batches of an only replica](decisions/wal-mirrors.md)
 - [The shared write-ahead log](decisions/wal.md)
 - [Lowering the cost of a write](decisions/write-cost.md)
 - [A queue of writes before the log](decisions/write-queue.md)
@@ -160,6 +162,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Errors of expensive gRPC requests arrived as `UNKNOWN`](bugs/api/grpc-error-status.md)
 - [A language code broke the description of its collection](bugs/api/language-code-broke-descriptions.md)
 - [A very long `--header-timeout` ended the node](bugs/api/long-duration-ended-node.md)
+- [A migration lock suspended strict mode for every client](bugs/api/migration-lock-suspended-strict-mode.md)
 - [Open files, an unwritable log and SIGHUP](bugs/api/process-limits.md)
 - [A rack named `Rack #1` prevented the upgrade](bugs/api/rack-names-with-a-number-sign.md)
 - [REST could not remove the unnamed vector](bugs/api/rest-kept-the-unnamed-vector.md)
@@ -220,6 +223,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Restoring a lost shard succeeded and restored nothing](bugs/backups/restore-of-recreated-shard.md)
 - [Restoring a shard whose replica could not open never ended](bugs/backups/restore-of-unreadable-shard.md)
 - [A shard restore succeeded without its points after all replicas had returned to old disks](bugs/backups/restore-on-old-disks.md)
+- [The restore of a lost shard revived the vectors of a removed name](bugs/backups/restore-revived-removed-vectors.md)
 - [A shard restore undid a delete by filter](bugs/backups/restore-undid-delete-by-filter.md)
 - [A restored backup made its replicas panic at every start](bugs/backups/restored-backup-stopped-replicas.md)
 - [A restore into an existing collection dropped the snapshot's metadata](bugs/backups/restored-metadata.md)
@@ -285,6 +289,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A join is refused for the registration of its own address](bugs/membership/join-behind-its-own-registration.md)
 - [A join evicted a node that ran, or whose disk was needed](bugs/membership/join-evicts-needed-node.md)
 - [A node that joined a recovered copy shut down the original cluster](bugs/membership/joined-copy-removed-originals.md)
+- [Late heartbeats counted as a crash loop](bugs/membership/late-heartbeats-as-crash-loop.md)
 - [A late node took a skip and new voters for a recovered copy](bugs/membership/late-node-refused-new-voters.md)
 - [A second split postponed the minority's refusal](bugs/membership/late-refusal-after-a-second-split.md)
 - [A learner hid the wait for a lost voter](bugs/membership/learner-hid-awaited-voter.md)
@@ -356,6 +361,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [The example alerts misreported an isolated node](bugs/monitoring/alerts-of-an-isolated-node.md)
 - [The console showed an outage as good service](bugs/monitoring/console-hides-failures.md)
+- [A restarted node misjudged a peer that had died before its start](bugs/monitoring/downtime-of-unheard-peer.md)
 - [`status` was `Healthy` while one rack had a shard's majority](bugs/monitoring/healthy-status-hid-a-shared-rack.md)
 - [An isolated node reported a running split as completed](bugs/monitoring/isolated-node-reported-no-split.md)
 - [A node without its disk was ready before its replicas were rebuilt](bugs/monitoring/readiness-after-disk-loss.md)
@@ -373,11 +379,13 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A large entry on a slow link deposed all leaders](bugs/network/large-entries-on-slow-links.md)
 - [A burst of connections was reset](bugs/network/listen-backlog.md)
 - [Peer connections that stalled while heartbeats passed](bugs/network/stalled-peer-connections.md)
+- [Requests failed beside one dead and one starved replica](bugs/network/starved-survivor.md)
 
 ## bugs/recovery
 
 - [The check of a replacing join blocked two recoveries](bugs/recovery/join-check-blocked-recoveries.md)
 - [A shard recovery reported a conflict with a survivor of an older release](bugs/recovery/older-survivor-false-conflict.md)
+- [`export-orphan` failed, or silently omitted vectors or writes](bugs/recovery/orphan-export-was-incomplete.md)
 - [The last copy of a recreated shard was deleted from `outdated/`](bugs/recovery/outdated-files-deleted-after-recovery.md)
 - [A voter with an outdated log ignored the removal that it advised](bugs/recovery/outdated-log-ignored-removal.md)
 - [A recovered copy of a data directory made the running originals exit](bugs/recovery/recovered-copy-removes-originals.md)
@@ -390,6 +398,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A rejoin deleted the last copies of a collection that a metadata recovery had lost](bugs/recovery/rejoin-deleted-lost-collection.md)
 - [A rejoin discarded SIGTERM](bugs/recovery/rejoin-discarded-sigterm.md)
 - [A rejoin is refused with a false reason beside an only survivor](bugs/recovery/rejoin-refused-beside-only-survivor.md)
+- [A recovery during a split left the replicas of a new shard different](bugs/recovery/second-cutover-diverged-children.md)
 - [A second metadata recovery reused the ids of the first](bugs/recovery/second-recovery-reused-ids.md)
 - [A node acted on a map that it had not stored](bugs/recovery/unstored-map.md)
 
@@ -474,6 +483,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Concurrent atomic writes deadlocked at the limit on open files](bugs/storage/atomic-write-descriptor-deadlock.md)
 - [Payload compaction starved vector compaction](bugs/storage/compaction-starvation.md)
 - [A corrupt cached page was never replaced](bugs/storage/corrupt-cached-page.md)
+- [One corrupt byte cancelled every split, and was not repaired](bugs/storage/corrupt-file-cancelled-splits.md)
 - [A corrupt metadata checkpoint stopped a small cluster](bugs/storage/corrupt-metadata-checkpoint.md)
 - [A corrupt record kept intact files from being compacted](bugs/storage/corrupt-record-blocked-its-extent.md)
 - [A corrupt record stopped all checkpoints, even after its deletion](bugs/storage/corrupt-record-blocks-checkpoints.md)
@@ -486,6 +496,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [With mixed record sizes, compaction filled the disk or freed nothing](bugs/storage/mixed-record-sizes.md)
 - [A record without an intact copy blocks other work](bugs/storage/record-without-intact-copy.md)
 - [The scrub skipped files that were due while their node was down](bugs/storage/scrub-after-downtime.md)
+- [After a split, replicas could not repair each other's records](bugs/storage/split-prevented-record-repair.md)
 - [An unreadable codebook or stamp file kept a node from starting](bugs/storage/unreadable-small-files.md)
 - [An update of one corrupt point blocked its shard](bugs/storage/update-of-a-corrupt-point.md)
 - [A join evicted the only intact copy, because a waiting replica hid its corruption](bugs/storage/waiting-replica-hid-corruption.md)
@@ -502,6 +513,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The power-loss test could keep the page cache](bugs/tests/power-loss-test-kept-page-cache.md)
 - [Two simulator tests had preconditions that depended on the schedule](bugs/tests/preconditions-depended-on-the-schedule.md)
 - [Review of the tests that changed with cluster version 4](bugs/tests/review-of-the-tests-for-cluster-version-4.md)
+- [Review of the tests that changed with cluster version 5](bugs/tests/review-of-the-tests-for-cluster-version-5.md)
 - [A script expected service without a metadata majority](bugs/tests/script-expected-service-without-a-majority.md)
 - [The simulation destroyed a disk beside an unmounted one](bugs/tests/simulation-lost-two-disks.md)
 - [A step of the random simulation began while a drained node rejoined](bugs/tests/simulation-step-began-during-a-rejoin.md)
@@ -559,6 +571,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Damage to the WAL was ignored at its end, and fatal where it did not matter](bugs/wal/damaged-wal-end.md)
 - [A tolerated WAL header became fatal at the next start](bugs/wal/damaged-wal-header-became-fatal.md)
 - [A hung log file blocked writes through all nodes](bugs/wal/hung-log-file.md)
+- [One damaged sector cost an only replica its later writes](bugs/wal/one-sector-cost-an-only-replica.md)
 - [One entry that could not be applied pinned the shared WAL](bugs/wal/pinned-wal.md)
 - [A WAL salvage emptied an undamaged shard](bugs/wal/salvage-emptied-undamaged-shard.md)
 - [A salvaged WAL kept its fences](bugs/wal/salvage-kept-fences.md)
