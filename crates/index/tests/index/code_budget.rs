@@ -94,6 +94,8 @@ fn scan_of_more_codes_than_the_queue_holds_gives_the_same_results_on_each_replic
     let [expected, actual] = [1, 5].map(|segment_count| {
         let mut replica = Replica::new(&vectors, 0, segment_count);
         replica.effort = compute_scan_effort(VECTOR_COUNT as u64, DIMENSION);
+        // With narrow bounds, many hits are near the pool's threshold.
+        replica.margin_factor = 0.5;
         replica.search_queries(&dataset, &codebook, 100, 1)
     });
     let pairs = actual.iter().zip(&expected);

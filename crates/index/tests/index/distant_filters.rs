@@ -65,7 +65,13 @@ fn create_budgeted_request(query: &[f32], round: ProbeRound) -> CandidateRequest
 #[test]
 fn recall_holds_for_each_distance_and_distant_filter() {
     for distance in [Distance::Euclid, Distance::Cosine, Distance::Dot] {
-        let (fixture, clusters) = create_fixture(distance);
+        let (dataset, clusters) = generate_departments(distance);
+        // Tiers grow with the list count, but so does the time of the training.
+        let trained_count = match distance {
+            Distance::Euclid => VECTOR_COUNT,
+            _ => TRAINED_COUNT,
+        };
+        let fixture = Fixture::new(dataset, trained_count);
         for (name, ids) in [
             ("a department", select_ids(|id| clusters[id] % 2 == 0)),
             ("its fifth", select_ids(|id| clusters[id] % 10 == 0)),

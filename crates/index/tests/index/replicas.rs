@@ -16,6 +16,7 @@ pub struct Replica {
     /// The point id of each row of `index`, or `None` if the row is deleted.
     point_ids: Vec<Option<usize>>,
     pub effort: SearchEffort,
+    pub margin_factor: f32,
 }
 
 impl Replica {
@@ -30,6 +31,7 @@ impl Replica {
                 .map(|id| (id < vectors.len() - deleted_count).then_some(id))
                 .collect(),
             effort: SearchEffort::Default,
+            margin_factor: 1.0,
         }
     }
 
@@ -73,7 +75,7 @@ impl Replica {
                 query,
                 limit,
                 effort: self.effort,
-                margin_factor: 1.0,
+                margin_factor: self.margin_factor,
                 cluster_version: ClusterVersion::LATEST,
                 probe_plan: None,
                 scope: None,
