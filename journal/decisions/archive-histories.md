@@ -34,6 +34,11 @@ it is 30 s later than its sibling's `resume`. For the same reason, a node expire
 | Which backup identifies a history | Each cluster takes one when it finds such a fork after its current backup. |
 | The expiry | Suspended until 7 days, or the retention, after the other history's last segment. Deleting only one's own backups was rejected: a backup on an ended chain has no owner that the store can show. |
 
+## Verification
+
+With the archive's code reverted, all 21 new simulated tests failed. 300 random seeds with restores to a time passed, and so did four runs of an independent load on real processes.
+The random runs have neither wrong clocks nor copies of a cluster.
+
 ## What remains
 
 - Two histories share one archive, which grows until the copy stops using the store.

@@ -11,4 +11,6 @@ deleted a backup. A listed chain is a sorted array, charged to the memory accoun
 
 **Cost.** One chain is still held whole, at up to 96 bytes per segment: 15 MB per week of retention.
 
+The same 2.4 million segments then raised the peak from 88 to 141 MiB, in a pass of 26 s (one run, debug build, busy machine).
+
 **Tests.** `listing_reads_a_bounded_number_of_entries_ahead`.

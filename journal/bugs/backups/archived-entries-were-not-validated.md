@@ -1,6 +1,7 @@
 # A replay applied archived entries without validation
 
-**Found by** a review of the promises. With a valid checksum, an archived payload that was no JSON ended each founder with a panic.
+**Found by** a review of the promises. With a valid checksum, an archived payload that was no JSON was applied, and only the validation after the
+replay refused it. `Payload::parse_object` panics on such a payload, but the test did not reach that: without the fix it fails with the later error.
 
 **Cause.** A replay treated an entry of the store like one of a peer, and validated only the resulting points.
 

@@ -13,3 +13,5 @@ on other replicas if the coordinator reaches the store. A node uploads no segmen
 gap.
 
 **Tests.** `one_node_without_the_store_stops_neither_backups_nor_the_archive`.
+
+A second independent, model-run test later showed the unmounted directory on real processes: `status` reported a window that the store lacked.
