@@ -32,7 +32,7 @@ A category contradicts the first assumption. Multi-valued fields, overlapping `s
 
 The machine had a load average of 100 to 230 throughout. Nothing was measured at 2 billion points, where a sweep of all groups is calculated at 6 ms per column and shard.
 
-- Among 10.6 million points, 0 of 100 searches were short. Among 1.2 million, the recall was 1.000 at the first budget and 0.992 after calibration. Both runs preceded the change of the row "Send a displaced query".
+- Among 10.6 million points, 0 of 100 searches were short. Among 1.2 million, the recall was 1.000 at the first budget and 0.992 after calibration. With the final rule, it was 1.000 and 0.983, and 1.000 and 0.998 at 8 dimensions. No search among the 10.6 million was short, but each still took about 110 ms on four overloaded CPUs; that was not profiled.
 - Beside release 0.4.0 at cluster version 4, with a probe budget, 900 searches through each of three nodes returned the old hits.
 
 The cost of all search fixes of this release, in three alternating runs of `liveshard-bench steady --shop-queries --points 110000 --nodes 8 --shards 8 --replication-factor 1`, at 100 searches/s
