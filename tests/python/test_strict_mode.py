@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,6 +15,8 @@ from qdrant_client.common.client_exceptions import ResourceExhaustedResponse
 from reference import build_match_filter, expect_error
 
 Request = Callable[[QdrantClient, str, int], object]
+# `DRAIN_TIMEOUT` of `crates/api/src/strict_mode/size.rs`.
+DRAIN_TIMEOUT_SECONDS = 10
 
 
 def create_points(count: int, first_id: int = 1) -> list[models.PointStruct]:
@@ -221,9 +224,14 @@ def test_concurrent_requests_stop_at_the_limits(cluster: DevCluster, name: str) 
     assert count_successes(f"/collections/{name}/index", indexes) == 1
     batches = [
         {"points": [{"id": 100 * index + offset, "vector": {}} for offset in range(100)]}
-        for index in range(1, 17)
+        for index in range(1, 18)
     ]
-    assert count_successes(f"/collections/{name}/points", batches) == 2
+    path, start_time = f"/collections/{name}/points", time.monotonic()
+    success_count = count_successes(path, batches[:16])
+    # A write that outlasts the drain timeout can count twice, but only until it has finished.
+    if time.monotonic() - start_time >= DRAIN_TIMEOUT_SECONDS:
+        success_count += count_successes(path, batches[16:])
+    assert success_count == 2
 
 
 def test_size_limit_admits_writes_beside_an_unavailable_shard(tmp_path: Path) -> None:

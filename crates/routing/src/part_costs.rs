@@ -110,4 +110,15 @@ mod tests {
         assert_eq!(record_parts(2, 1, 1000), [5, 5]);
         assert_eq!(record_parts(3, 16, 20), [15, 6]);
     }
+
+    #[test]
+    fn round_trips_of_a_fast_network_give_similar_costs() {
+        let (costs, now) = (PartCosts::default(), Instant::now());
+        let [low_cost, high_cost] = [100, 350].map(|round_trip_us| {
+            let mean = Duration::from_micros(round_trip_us);
+            costs.estimate_cost(NodeId(1), RoundTripTimes { mean, peak: mean }, now)
+        });
+        let ratio = high_cost.div_duration_f64(low_cost);
+        assert!((1.0..1.4).contains(&ratio), "the cost ratio is {ratio}");
+    }
 }

@@ -1,19 +1,19 @@
 # Review of the tests that changed with cluster version 5
 
 This is a model-run review, by a model that wrote none of the changes. It compares each changed or deleted test at 82ae0831 with its version in
-release 0.4.0 (436c8657). It only read code: no test was run, and no proposed edit was tried. Changes to imports and to constructors of harnesses have no row.
+release 0.4.0 (436c8657). The review only read code. The results under "Weaker", and the runs under "New tests", are from a later change. Changes to imports and to constructors of harnesses have no row.
 
 ## Weaker
 
-| Test | What was lost | Smallest edit that restores it |
+| Test | What was lost | Result |
 | --- | --- | --- |
-| `reads_on_a_distant_link_replace_no_leader` | It runs only at version 4. At version 5, `slow_leader_yields_once_*` covers 30 ms, but not 60 or 120 ms. | Also run it at `LATEST`, and there allow `initial_term + 1`. |
-| `machine_with_long_round_trips_gets_parts_only_once_the_others_are_busy` | The slow node must get one part in 920 searches instead of 23. The first warm-up lasts 10 s instead of 5 s. | Use one `WARMUP_DURATION`. Count the parts of only the last search of each busy host. |
-| `hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write` | It moved from version 4 to 5, so the trainer's own publication after a write, which version 4 still uses, lost this test. The bound `2 * first_count` became the server's first budget, so it holds for any `MAX_SAMPLED_FACTOR`. Its recall bounds are stricter. | Run it at both versions. Also bound `count` by a constant multiple of `first_count`. |
-| `tie_after_a_removal_acknowledges_no_parameter_update` | Its precondition also accepts a pending majority change, although only a committed removal makes the tie. | Accept the pending change only if `is_guarded`. |
-| `concurrent_removals_leave_no_node_majority_with_outdated_parameters` | No removal has to commit, and the last assertion holds whenever the update is refused. The old precondition is unreachable by design. | Assert the new rule: no removal returns `Ok`, and the map keeps all 12 nodes. |
-| `fast_network_and_unmeasured_node_change_no_weight`, deleted | `MIN_COST` has its role. The new unit tests all use zero round trips. | In `part_costs.rs`, assert that round trips of 100 and 350 µs give costs within a factor of 1.4. |
-| `status_reports_a_node_whose_points_fill_its_memory` (seed 11534) | The scripted test accepts the word "memory" anywhere in the overview's debug output, such as in a field name. It is still an expected failure. | With the fix, assert the field of the full node. |
+| `reads_on_a_distant_link_replace_no_leader` | It runs only at version 4. At version 5, `slow_leader_yields_once_*` covers 30 ms, but not 60 or 120 ms. | Restored. `reads_on_a_distant_link_cause_at_most_one_handover` runs all three latencies at `LATEST`, and allows one new term. It cannot tell that handover from one failover. Both tests now read the term before the links slow down. |
+| `machine_with_long_round_trips_gets_parts_only_once_the_others_are_busy` | The slow node must get one part in 920 searches instead of 23. The first warm-up lasts 10 s instead of 5 s. | Restored. It has one `WARMUP_DURATION`, and counts only the last search of each busy host. Those 23 searches give the slow node 7 parts. |
+| `hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write` | It moved from version 4 to 5, so the trainer's own publication after a write, which version 4 still uses, lost this test. The bound `2 * first_count` became the server's first budget, so it holds for any `MAX_SAMPLED_FACTOR`. Its recall bounds are stricter. | Restored. The same steps and bounds run at versions 4 and 5, and `count` is at most `6 * first_count` (8 becomes 48 at version 5). The steps of release 0.4.0 no longer apply at version 4: a first attempt with them failed, because a codebook now starts with the largest budget at both versions. The unchanged assertion `recall > first_recall` depends on the schedule: of seeds 1 to 5, it fails for seed 2 at version 5 (0.971, then 0.968). |
+| `tie_after_a_removal_acknowledges_no_parameter_update` | Its precondition also accepts a pending majority change, although only a committed removal makes the tie. | Restored. Its removal must return `Ok`, and the map must have and count 10 nodes. |
+| `concurrent_removals_leave_no_node_majority_with_outdated_parameters` | No removal has to commit, and the last assertion holds whenever the update is refused. The old precondition is unreachable by design. | Restored. A majority change must be pending, no removal may return `Ok`, and the map must still have and count all 12 nodes after the update. |
+| `fast_network_and_unmeasured_node_change_no_weight`, deleted | `MIN_COST` has its role. The new unit tests all use zero round trips. | Restored as `round_trips_of_a_fast_network_give_similar_costs`: round trips of 100 and 350 µs give costs within a factor of 1.4. |
+| `status_reports_a_node_whose_points_fill_its_memory` (seed 11534) | The scripted test accepts the word "memory" anywhere in the overview's debug output, such as in a field name. It is still an expected failure. | Not restored. With the fix, assert the field of the full node. |
 
 ## Weaker because the behavior was removed
 
@@ -90,10 +90,10 @@ The bodies of the new simulator files were only sampled.
 | Test | Risk |
 | --- | --- |
 | `mixed_load_under_a_small_memory_limit_ends_no_node` | Its load passes even if every request is refused or takes over 30 s, as on a loaded machine. Require one success per kind of write. |
-| `payload_updates_stay_within_a_memory_limit_that_was_set_before_the_start` | It also passes if all four updates are refused. A client's error or a slow start fails it on a loaded machine. |
+| `payload_updates_stay_within_a_memory_limit_that_was_set_before_the_start` | It also passes if all four updates are refused. A client's error or a slow start fails it on a loaded machine. Not changed. On a loaded machine it passed on four CPUs in 25 s, and failed on one shared CPU at a lowered priority: a shard lost its leader, and three updates got 504. Accepting or retrying a 504 would weaken it. |
 | `removal_counts_replica_without_files.py` | Fixed sleeps of 3 and 5 s set its trigger, and nothing checks that the log was purged. On a loaded machine it can pass without the trigger. |
 | `uncommitted_entry_of_a_passive_voter_blocks_no_election` | It asserts that the drain times out, but not that the leader logged it. A drain now first needs the node majority. |
-| `test_concurrent_requests_stop_at_the_limits` | It expects exactly two successes, and can get one if a write outlasts the 10 s of `DRAIN_TIMEOUT`. |
+| `test_concurrent_requests_stop_at_the_limits` | It expects exactly two successes, and can get one if a write outlasts the 10 s of `DRAIN_TIMEOUT`. Changed: after a round of 10 s or more, it sends one more write, and still expects exactly two successes in all. That branch was run with a threshold of 0, not with a real stall. |
 | `recall_holds_under_a_probe_budget` | Its four seeds are a selection. Seeds 14 and 316 are expected failures. |
 
 ## Promises in `docs/guarantees.md`

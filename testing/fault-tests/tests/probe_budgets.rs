@@ -184,8 +184,17 @@ fn first_budget_serves_hard_queries_without_a_write() {
 
 #[test]
 fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
+    check_budget_after_hard_queries(ClusterVersion::LATEST);
+}
+
+#[test]
+fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write_at_version_4() {
+    check_budget_after_hard_queries(ClusterVersion::V4);
+}
+
+fn check_budget_after_hard_queries(version: ClusterVersion) {
     run_simulation(1, async |simulation| {
-        let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
+        let cluster = start_cluster(&simulation, version).await;
         wait_until(Duration::from_secs(120), || get_budgets(&cluster).is_some()).await;
         let max_count = get_budgets(&cluster).unwrap().list_counts[0];
         calibrate_on_easy_queries(&cluster).await;
@@ -210,8 +219,9 @@ fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
         );
 
         let count = publish_next_budget(&cluster).await;
+        // `first_count` is at least the budget of stored vectors, and the largest is 6 times that.
         assert!(
-            first_count < count && count <= max_count,
+            first_count < count && count <= max_count.min(6 * first_count),
             "{max_count} became {first_count}, and then {count}"
         );
         let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;

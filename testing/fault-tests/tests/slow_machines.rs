@@ -113,7 +113,7 @@ fn machine_with_long_round_trips_gets_parts_only_once_the_others_are_busy() {
         for host in other_hosts {
             network.set_link_latency_ms(&slow_host.machine, &host.machine, 15..=15);
         }
-        sleep(2 * WARMUP_DURATION).await;
+        sleep(WARMUP_DURATION).await;
         let parts = (slow_host.machine.get_failpoints()).count_hits(PART_FAILPOINT);
         for host in other_hosts {
             time_search(&workload, host).await;
@@ -127,13 +127,18 @@ fn machine_with_long_round_trips_gets_parts_only_once_the_others_are_busy() {
                 sleep(Duration::from_millis(90)).await;
             }
         }));
-        let searches = join_all(other_hosts.iter().map(async |host| {
-            for _ in 0..40 {
-                time_search(&workload, host).await;
-            }
-        }));
-        tokio::select! { biased; _ = searches => {}, _ = delay_parts => {} }
-        assert!(parts.get_hit_count() > 0);
+        let searches = async {
+            join_all(other_hosts.iter().map(async |host| {
+                for _ in 0..39 {
+                    time_search(&workload, host).await;
+                }
+            }))
+            .await;
+            let earlier_part_count = parts.get_hit_count();
+            join_all(other_hosts.iter().map(|host| time_search(&workload, host))).await;
+            assert!(parts.get_hit_count() > earlier_part_count);
+        };
+        tokio::select! { biased; () = searches => {}, _ = delay_parts => {} }
     });
 }
 

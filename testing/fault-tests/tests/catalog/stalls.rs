@@ -58,11 +58,20 @@ fn large_entry_on_a_slow_link_commits_and_delays_no_other_group() {
 
 #[test]
 fn reads_on_a_distant_link_replace_no_leader() {
+    check_reads_on_distant_link(ClusterVersion::V4, 0);
+}
+
+/// From version 5 on, a distant leader transfers its leadership once.
+#[test]
+fn reads_on_a_distant_link_cause_at_most_one_handover() {
+    check_reads_on_distant_link(ClusterVersion::LATEST, 1);
+}
+
+fn check_reads_on_distant_link(version: ClusterVersion, max_handover_count: u64) {
     for latency_ms in [30, 60, 120] {
         run_simulation(1, async |simulation| {
-            // From version 5 on, a distant leader hands over by itself, which would hide a failover.
             let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
-                options.cluster.max_cluster_version = liveshard_model::ClusterVersion::V4;
+                options.cluster.max_cluster_version = version;
             })
             .await;
             Workload::create_collection(&cluster, NAME, 1, 3).await;
@@ -71,6 +80,9 @@ fn reads_on_a_distant_link_replace_no_leader() {
                 cluster.list_first_shard_hosts(NAME),
                 simulation.get_network(),
             );
+            let replica = hosts[0].find_replica(cluster.get_collection(NAME).shards[0].key);
+            let get_term = || replica.as_ref().unwrap().get_group().get_status().term;
+            let initial_term = get_term();
             for follower in &hosts[1..] {
                 network.set_link_latency_ms(
                     &hosts[0].machine,
@@ -79,16 +91,17 @@ fn reads_on_a_distant_link_replace_no_leader() {
                 );
             }
             sleep(Duration::from_secs(1)).await;
-            let replica = hosts[0].find_replica(cluster.get_collection(NAME).shards[0].key);
-            let get_term = || replica.as_ref().unwrap().get_group().get_status().term;
-            let initial_term = get_term();
             for _ in 0..20 {
                 for result in join_all(hosts.iter().map(read_payloads)).await {
                     assert_eq!(result, Ok(0));
                 }
                 sleep(Duration::from_secs(1)).await;
             }
-            assert_eq!(get_term(), initial_term, "latency of {latency_ms} ms");
+            let term = get_term();
+            assert!(
+                (initial_term..=initial_term + max_handover_count).contains(&term),
+                "term {initial_term} became {term} at a latency of {latency_ms} ms"
+            );
         });
     }
 }

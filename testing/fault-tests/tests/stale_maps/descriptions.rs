@@ -221,7 +221,13 @@ fn check_description_after_removals(host_count: usize, is_guarded: bool) {
         };
         let (results, ()) = tokio::join!(removals, split_network);
         let map = voters[0].load_map().unwrap();
-        assert!(results.iter().any(Result::is_ok) || map.find_majority_change_version().is_some());
+        if is_guarded {
+            // The removals have started, and none completes without the node majority.
+            assert!(map.find_majority_change_version().is_some());
+            assert!(results.iter().all(Result::is_err), "{results:?}");
+        } else {
+            assert_eq!(results, [Ok(())]);
+        }
         sleep(Duration::from_secs(10)).await;
 
         let update = UpdateCollection {
@@ -230,6 +236,13 @@ fn check_description_after_removals(host_count: usize, is_guarded: bool) {
         };
         let update = voters[0].run_request(async |node| node.update_collection(name, update).await);
         let is_acknowledged = update.await.is_ok();
+        let map = voters[0].load_map().unwrap();
+        let expected_count = host_count - usize::from(!is_guarded);
+        let counted_nodes = (map.nodes.keys()).filter(|&&node_id| map.is_node_counted(node_id));
+        assert_eq!(
+            [map.nodes.len(), counted_nodes.count()],
+            [expected_count; 2]
+        );
         let config = holder.run_request(async |node| node.get_collection_config(name).await);
         let replication_factor = config.await.unwrap().replication_factor;
         assert!(!is_acknowledged || replication_factor == 2);
