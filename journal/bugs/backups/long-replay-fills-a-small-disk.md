@@ -5,4 +5,4 @@ with that cause. On a larger disk, a longer replay peaked at 496 MiB.
 
 **Cause.** `apply_segments` applies faster than the compaction frees its obsolete files, and fails at the first refused reservation.
 
-**State.** No fix was attempted, and no test in the project shows it. The report suggests waiting for the compaction and a checkpoint while they free space.
+**State.** No fix was attempted. `tests/known_issues/backups/long_replay_fills_disk.py` shows it. The report suggests waiting for the compaction and a checkpoint while they free space.
