@@ -372,7 +372,7 @@ impl Cluster {
         select_replicas: impl Fn() -> F,
     ) -> Result<Option<WorkingReplicas>, E> {
         let (membership, times) = (&self.membership, &self.verification_times);
-        let start_time = *times.lock().entry(node_id).or_insert_with(Instant::now);
+        let start_time = self.start_verification(node_id);
         let mut deadline = None;
         let result = loop {
             let mut kept = match select_replicas().await {
@@ -400,6 +400,23 @@ impl Cluster {
         };
         times.lock().remove(&node_id);
         result
+    }
+
+    /// Returns since when a verification counts. An earlier request's does not if the node has responded since.
+    fn start_verification(&self, node_id: NodeId) -> Instant {
+        let downtime = self
+            .membership
+            .transport
+            .get_peer_status(node_id)
+            .get_downtime();
+        let mut times = self.verification_times.lock();
+        let start_time = times.entry(node_id).or_insert_with(Instant::now);
+        if !self.membership.is_reachable(node_id)
+            && downtime.is_some_and(|downtime| downtime < start_time.elapsed())
+        {
+            *start_time = Instant::now();
+        }
+        *start_time
     }
 
     async fn require_stored_map(&self, map: &ShardMap, node_id: NodeId) -> Result<()> {

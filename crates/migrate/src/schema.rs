@@ -175,6 +175,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn language_code_equals_its_name() {
+        let [code_info, name_info] = ["en", "english"].map(|language| {
+            let stemmer = json!({"type": "snowball", "language": language});
+            let params = json!({"type": "text", "stemmer": stemmer, "stopwords": language});
+            json!({"payload_schema": {"title": {"params": params}}})
+        });
+        assert_eq!(list_index_changes(&code_info, &name_info), []);
+    }
+
+    #[test]
     fn null_index_parameter_equals_an_absent_one() {
         let [null_info, absent_info, set_info] = [
             json!({"type": "integer", "is_principal": null}),

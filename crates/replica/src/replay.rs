@@ -72,6 +72,13 @@ impl Replayer {
             return Ok(time);
         }
         let validation = match &mut command {
+            // The shard refuses it, and its vectors may be those of a removed column.
+            ShardCommand::Write { map_version, .. }
+            | ShardCommand::TryWrite { map_version, .. }
+                if *map_version < self.machine.0.get_minimum_map_version() =>
+            {
+                Ok(())
+            }
             ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. } => {
                 self.get_store().prepare_imported_write(write)
             }

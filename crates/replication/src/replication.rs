@@ -209,6 +209,12 @@ impl Replication {
         Some(self.0.context.wal.get_group_state(replica_id)?.purged.index)
     }
 
+    /// Returns the index of the replica's last entry in the WAL, or `None` like `get_purged_index`.
+    pub fn get_last_index(&self, replica_id: ReplicaId) -> Option<u64> {
+        let state = self.0.context.wal.get_group_state(replica_id)?;
+        Some(state.purged.index + state.entry_terms.len() as u64)
+    }
+
     /// Returns the size of the WAL, most of which is released when disk space is low.
     pub fn get_wal_bytes(&self) -> u64 {
         self.0.context.wal.get_total_bytes()

@@ -125,6 +125,10 @@ impl OrphanLog {
         log
     }
 
+    pub fn get_last_index(&self) -> Option<u64> {
+        Some(self.entries.last()?.id.index)
+    }
+
     /// Reads the result of `Replication::export_log`.
     pub async fn read_export(runtime: &Runtime, directory: &Path) -> io::Result<Self> {
         let mut entries = Vec::<Entry>::new();

@@ -165,6 +165,15 @@ async fn read_manifest(runtime: &Runtime, replica_id: ReplicaId) -> Option<Manif
     None
 }
 
+/// Returns the index of the last entry in the WAL, or else in `orphaned/`, and 0 if none is readable.
+async fn find_last_index(context: &Context, replica_id: ReplicaId) -> u64 {
+    if let Some(index) = context.replication.get_last_index(replica_id) {
+        return index;
+    }
+    let log = OrphanLog::read_export(&context.runtime, &format_orphan_path(replica_id)).await;
+    (log.ok().and_then(|log| log.get_last_index())).unwrap_or_default()
+}
+
 async fn find_retired_copy(
     context: Arc<Context>,
     request: FindRetiredCopy,
@@ -201,7 +210,9 @@ async fn find_retired_copy(
         {
             latest_copy = latest_copy.max(Some(RetiredCopy {
                 collection_id: origin.global_shard_id.collection_id,
-                log_index: manifest.get_log_index(),
+                log_index: manifest
+                    .get_log_index()
+                    .max(find_last_index(&context, replica_id).await),
                 replica_id,
                 unfinished_child_id,
             }));

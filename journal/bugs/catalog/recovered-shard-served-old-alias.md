@@ -14,3 +14,6 @@ records who has stored the recovery. Not covered: members that are first counted
 still run.
 
 **Test.** `fence_of_a_recovered_shard_does_not_suffice_beside_its_lost_replica`.
+
+**A split bypassed the first fix,** as a second independent, model-run test showed: its children have new keys and no recovery version. Every
+collection that comes from a split now takes the wait. Test: `split_does_not_hide_the_recovery_of_a_shard_from_a_rebind`.

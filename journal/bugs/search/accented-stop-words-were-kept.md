@@ -11,3 +11,6 @@ first.
 cluster version. An existing index needs to be created again.
 
 **Test.** `only_a_new_index_has_the_second_analyzer` and `stop_word_with_a_diacritic_is_dropped`.
+
+**Cost.** A word that equals a normalized stop word is dropped too, such as `Uber` under German folding, which 0.4.0 found. The lookup
+cannot precede the folding, because users type `fur` for `für`.

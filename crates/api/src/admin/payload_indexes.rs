@@ -315,12 +315,7 @@ pub fn describe_index(schema: &FieldSchema, point_count: u64) -> Result<proto::P
     let has_params = schema.tuning != TuningParams::default();
     let mut params: Option<proto::PayloadIndexParams> =
         (has_params.then(|| decode_tuning(&schema.tuning))).transpose()?;
-    if let Some(IndexParams::TextIndexParams(params)) = params
-        .as_mut()
-        .and_then(|params| params.index_params.as_mut())
-    {
-        replace_language_codes(params);
-    }
+    params.iter_mut().for_each(replace_language_codes);
     Ok(proto::PayloadSchemaInfo {
         data_type: data_type.into(),
         params,
@@ -329,7 +324,10 @@ pub fn describe_index(schema: &FieldSchema, point_count: u64) -> Result<proto::P
 }
 
 /// Qdrant's clients parse only the names of languages.
-fn replace_language_codes(params: &mut proto::TextIndexParams) {
+pub fn replace_language_codes(params: &mut proto::PayloadIndexParams) {
+    let Some(IndexParams::TextIndexParams(params)) = &mut params.index_params else {
+        return;
+    };
     let stemmer = (params.stemmer.as_mut()).and_then(|stemmer| stemmer.stemming_params.as_mut());
     let stemmer_language = match stemmer {
         Some(StemmingParams::Snowball(stemmer)) => Some(&mut stemmer.language),

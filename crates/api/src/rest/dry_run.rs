@@ -14,8 +14,11 @@ use super::{
 };
 pub use crate::admin::collection_info::describe_ignored_datatype;
 use crate::admin::{
-    collection_info::describe_ignored_consistency, collections::convert_creation,
-    json_form::JsonForm, payload_indexes::convert_index, tuning::convert_metadata,
+    collection_info::describe_ignored_consistency,
+    collections::convert_creation,
+    json_form::JsonForm,
+    payload_indexes::{convert_index, replace_language_codes},
+    tuning::convert_metadata,
 };
 
 const BODY_BYTE_COUNT: Limit = Limit {
@@ -46,7 +49,8 @@ pub fn check_index_creation(field_name: &str, field_schema: &Value) -> Result<()
 /// Returns the form in which a description has the parameters of an index, or `None` if
 /// `field_schema` is only a type, or invalid.
 pub fn normalize_index_params(field_schema: &Value) -> Option<Value> {
-    let request = build_index_request(String::new(), field_schema).ok()?;
+    let mut request = build_index_request(String::new(), field_schema).ok()?;
+    (request.field_index_params.iter_mut()).for_each(replace_language_codes);
     request.field_index_params.to_json()
 }
 

@@ -192,14 +192,17 @@ pub(super) fn remove_lost_nodes(map: &mut ShardMap, node_ids: &[NodeId]) -> Resu
 }
 
 impl ShardMap {
-    /// Whether `Command::RecoverShard` may have changed a shard of the collection. Cluster version 3 records none.
+    /// Whether `Command::RecoverShard` may have changed a shard of the collection, or of one from which it
+    /// was split. Cluster version 3 records none.
     pub fn may_have_recovered_shard(&self, collection_id: CollectionId) -> bool {
-        let shards = (self.collections.get(&collection_id).into_iter())
-            .flat_map(|collection| &collection.shards);
-        self.cluster_version < ClusterVersion::V4
-            || shards
-                .into_iter()
-                .any(|shard| self.get_recovery_version(shard.key).is_some())
+        self.collections
+            .get(&collection_id)
+            .is_some_and(|collection| {
+                self.cluster_version < ClusterVersion::V4
+                    || collection.split_origin.is_some()
+                    || (collection.shards.iter())
+                        .any(|shard| self.get_recovery_version(shard.key).is_some())
+            })
     }
 }
 

@@ -149,6 +149,24 @@ fn repeated_removal_finds_the_verification_that_it_has_started() {
     });
 }
 
+#[test]
+fn verification_does_not_count_after_the_node_has_returned() {
+    run_seeds(async |simulation| {
+        let (cluster, _workload) = start_cluster(&simulation, 3, NO_SCRUB).await;
+        let hosts = cluster.list_hosts();
+        let (node_id, failpoints) = (hosts[2].get_node_id(), hosts[1].machine.get_failpoints());
+        for _ in 0..2 {
+            stop_hosts(&hosts[2..]).await;
+            let verification = failpoints.hold_failpoint("transfer.verify_on_request");
+            let result = remove_by_force(&hosts[0], node_id).await;
+            assert_error_contains(result, PENDING_VERIFICATION_TEXT);
+            drop(verification);
+            hosts[2].restart_process();
+            sleep(RECOVERY_TIMEOUT).await;
+        }
+    });
+}
+
 fn list_record_files(host: &Host) -> Vec<PathBuf> {
     let mut paths = corruption::list_files(host, "replicas", true);
     paths.retain(|path| corruption::has_magic(host, path, b"LSRECORD"));
@@ -241,6 +259,38 @@ fn recovery_continues_from_the_replica_of_a_returning_node() {
             );
         });
     }
+}
+
+#[test]
+fn recovery_continues_from_the_former_replica_with_the_longest_log() {
+    run_seeds(async |simulation| {
+        let (cluster, older, mut holders) =
+            rebuild_replica(&simulation, ClusterVersion::LATEST, 9).await;
+        majority_loss::write_unrecorded_point(&holders[0], 0)
+            .await
+            .unwrap();
+        sleep(GUARANTEE_TIMEOUT).await;
+        // Of two replicas with equal checkpoints, this one has the lower id.
+        let newer = holders.remove(0);
+        newer.machine.kill_process();
+        wait_until(RECOVERY_TIMEOUT, || {
+            cluster.get_collection(NAME).shards[0]
+                .find_member(newer.get_node_id())
+                .is_none()
+        })
+        .await;
+        sleep(Duration::from_secs(8)).await;
+        let holders = cluster.list_first_shard_hosts(NAME);
+        stop_hosts(&holders).await;
+        [&older, &newer].into_iter().for_each(Host::restart_process);
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        let outcome = majority_loss::recover_shard(&older, true).await.unwrap();
+        assert_eq!(outcome.source_node_id, Some(newer.get_node_id()));
+        assert_eq!(
+            majority_loss::count_points(&cluster).await,
+            STATIC_POINT_COUNT + 1
+        );
+    });
 }
 
 /// Returns a stopped host that has forgotten a write, a running one that missed it, and a stopped one that has it.

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use liveshard_fault_tests::*;
 use liveshard_history::Write;
 use liveshard_model::*;
+use liveshard_replica::ShardCommand;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
+use liveshard_storage::ShardWrite;
 use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
@@ -591,5 +593,37 @@ fn alias_with_the_name_of_a_deleted_collection_restores_both_collections() {
         let windows = fixture.list_windows().await;
         assert!(windows[0].start_time < deleted_state.time);
         assert!(windows[1].end_time > current_state.time);
+    });
+}
+
+#[test]
+fn write_that_its_shard_has_refused_as_stale_blocks_no_restore() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let (cluster, collection) = (&fixture.cluster, fixture.cluster.get_collection(SOURCE));
+        let mut point = create_point(0, 1);
+        // The vector of a removed name, whose successor has another dimension.
+        point.vectors.insert(String::new(), vec![1.0].into());
+        let command = ShardCommand::Write {
+            map_version: MapVersion::default(),
+            write: ShardWrite::Upsert(vec![point.into()]),
+        };
+        let time = Some(cluster.get_unix_time());
+        let command = command.to_stamped_bytes(time, &cluster.load_latest_map(), collection.id);
+        let leader = (cluster.list_hosts().into_iter())
+            .flat_map(|host| host.find_replica(collection.shards[0].key))
+            .find(|replica| replica.get_group().get_status().is_leader)
+            .unwrap();
+        let host = cluster.get_host(0);
+        let proposal = host.run_request(async move |_| {
+            Ok(leader
+                .get_group()
+                .propose_command(None, command)
+                .await
+                .is_ok())
+        });
+        assert_eq!(proposal.await, Ok(true));
+        let state = fixture.write_and_save(0..10, Write::Upsert(2)).await;
+        fixture.check_restore(&state).await;
     });
 }

@@ -296,12 +296,37 @@ fn node_majority_that_a_recovery_has_removed_exits_on_contact() {
 
 #[test]
 fn fence_of_a_recovered_shard_does_not_suffice_beside_its_lost_replica() {
-    run_simulation(7, async |simulation| {
+    check_rebind_after_recovery(false);
+}
+
+#[test]
+fn split_does_not_hide_the_recovery_of_a_shard_from_a_rebind() {
+    check_rebind_after_recovery(true);
+}
+
+fn check_rebind_after_recovery(splits_shard: bool) {
+    run_simulation(7, async move |simulation| {
         let (operator, hosts) = split_voters_from_node_majority(&simulation).await;
         let recovery = operator
             .run_request(async |node| node.recover_shard("old", ShardId(0), None, true).await);
         recovery.await.unwrap();
         sleep(Duration::from_secs(5)).await;
+        if splits_shard {
+            let split =
+                operator.run_request(async |node| node.split_collection("old", 2, false).await);
+            split.await.unwrap();
+            wait_until(REFUSAL_TIMEOUT, || {
+                operator
+                    .load_map()
+                    .unwrap()
+                    .resolve_name("old")
+                    .unwrap()
+                    .shards
+                    .len()
+                    == 2
+            })
+            .await;
+        }
         assert_error_contains(
             bind_alias(&operator, "new", false).await,
             "No name was changed",
