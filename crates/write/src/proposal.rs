@@ -14,7 +14,7 @@ use liveshard_shard_map::Shard;
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     proposal_server::{Proposal, ProposalFailure, ProposalResult, ProposalServer},
@@ -23,6 +23,8 @@ use crate::{
 
 /// A failed leader ends an attempt much sooner. This allows for a large write on a slow disk.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A replica that has held a command for this long was the leader. Others answer at once.
+const MIN_LEADER_WAIT: Duration = Duration::from_secs(1);
 /// Extends the timeouts of a large command, which each attempt sends again.
 const TRANSMISSION_TIME_PER_MIB: Duration = Duration::from_secs(1);
 
@@ -99,6 +101,7 @@ pub async fn propose_to_shard(
     );
     let mut attempt_count = 0;
     let mut attempt_timeout;
+    let start_time = Instant::now();
     let (node_id, failure) = loop {
         let shard = match get_placement(&proposer.cluster, resolved) {
             Ok(collection) => collection.shards[shard_id.0 as usize].clone(),
@@ -114,6 +117,7 @@ pub async fn propose_to_shard(
         };
         let node_id = choose_node(proposer, &shard, hint, attempt_count);
         attempt_timeout = ATTEMPT_TIMEOUT + get_extra_time();
+        let attempt_start_time = Instant::now();
         let failure = match send_proposal(proposer, node_id, &proposal, attempt_timeout).await {
             Ok((index, response)) => {
                 if cached_hint != Some(node_id) {
@@ -135,6 +139,15 @@ pub async fn propose_to_shard(
         may_take_effect |= failure.may_take_effect();
         if failure.find_capacity_remedy().is_some() {
             break (node_id, failure);
+        }
+        // The time at a leader that has then handed over was no outage.
+        if let ProposalFailure::Propose(
+            ProposeError::NotLeader { .. } | ProposeError::UnknownOutcome,
+        ) = failure
+            && attempt_start_time.elapsed() >= MIN_LEADER_WAIT
+            && start_time.elapsed() < attempt_timeout
+        {
+            backoff = ShardBackoff::with_extra_time(get_extra_time());
         }
         hint = match failure {
             ProposalFailure::Propose(ProposeError::NotLeader { leader }) => leader,
