@@ -203,6 +203,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [`latest` restored a deleted collection](bugs/backups/latest-restored-a-deleted-collection.md)
 - [A live restore behind an aborted move made its shard depend on one rack](bugs/backups/live-restore-behind-aborted-move.md)
 - [A restore into a live shard left two of four replicas in one rack](bugs/backups/live-restore-broke-rack-tolerance.md)
+- [A long replay can fill a small disk (open)](bugs/backups/long-replay-fills-a-small-disk.md)
 - [A restore reverted a completed move](bugs/backups/moves-during-a-restore.md)
 - [After a return to disk images, the time of the loss had the images' data](bugs/backups/old-disks-hid-a-gap.md)
 - [One node without the store stopped all scheduled backups](bugs/backups/one-node-without-the-store.md)
@@ -214,6 +215,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A restore erased writes that were acknowledged after a recovery of its shard](bugs/backups/recovery-during-restore.md)
 - [A rejected write blocked a shard restore](bugs/backups/rejected-write-blocked-restore.md)
 - [The removal of a drained node destroyed snapshots](bugs/backups/removal-destroyed-snapshots.md)
+- [A restarted node adopts the one wrong clock of three](bugs/backups/restarted-node-adopts-wrong-clock.md)
 - [A shard restore after a recovery from a survivor restored nothing](bugs/backups/restore-after-survivor-recovery.md)
 - [`liveshard restore` failed during a metadata outage, although the restore completed](bugs/backups/restore-command-during-outage.md)
 - [A restore was reported as complete before it could be read](bugs/backups/restore-completion.md)
@@ -234,6 +236,8 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A rejoin made intact snapshots unreadable](bugs/backups/snapshots-after-a-rejoin.md)
 - [Snapshots were not scrubbed](bugs/backups/snapshots-were-not-scrubbed.md)
 - [A split during an outage of the store left a gap](bugs/backups/split-retired-unarchived-parents.md)
+- [A refused write blocked restores to a time](bugs/backups/stale-write-blocked-restores.md)
+- [`status` showed no gap between the end of a chain and the start of the next](bugs/backups/status-missed-an-ended-chain.md)
 - [A snapshot upload was buffered without a limit](bugs/backups/upload-buffer.md)
 - [A restore undid acknowledged writes by filter](bugs/backups/writes-during-restores.md)
 - [One wrong clock made restores return another time](bugs/backups/wrong-clock-restored-another-time.md)
@@ -302,6 +306,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A forced removal was judged by the cached map](bugs/membership/removal-by-cached-map.md)
 - [A removal was checked before it was proposed, and not when it applied](bugs/membership/removal-checked-before-commit.md)
 - [Forced removals did not end the wait for two dead voters](bugs/membership/removal-of-two-dead-voters.md)
+- [A removal accepted the verification of an abandoned request](bugs/membership/removal-reused-old-verification.md)
 - [Both sides of a split wrote after a restart](bugs/membership/restart-undid-a-majority-change.md)
 - [A returning node undid metadata changes](bugs/membership/returning-node-undid-metadata.md)
 - [A second cluster of several nodes kept serving](bugs/membership/second-cluster-of-several-nodes.md)
@@ -394,6 +399,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A recovery emptied shards whose parent a survivor had](bugs/recovery/recovery-ignored-retired-parent.md)
 - [A metadata recovery replayed an overwritten deletion](bugs/recovery/recovery-replayed-overwritten-command.md)
 - [A metadata recovery reused the versions and ids of a skip](bugs/recovery/recovery-reused-skipped-versions.md)
+- [A shard recovery selected an older former replica](bugs/recovery/recovery-selected-older-replica.md)
 - [A metadata recovery undid an acknowledged deletion](bugs/recovery/recovery-undid-deletion.md)
 - [A rejoin deleted the last copies of a collection that a metadata recovery had lost](bugs/recovery/rejoin-deleted-lost-collection.md)
 - [A rejoin discarded SIGTERM](bugs/recovery/rejoin-discarded-sigterm.md)
@@ -585,6 +591,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [One batch occupied all apply threads](bugs/writes/apply-thread-fairness.md)
 - [A conditional vector update of a missing point succeeded](bugs/writes/conditional-update-of-missing-point.md)
+- [Handovers used up the retry timeout of a write](bugs/writes/handovers-used-up-the-retry-timeout.md)
 - [A batch with operations by filter got the wrong status](bugs/writes/mixed-batch-statuses.md)
 - [An overload limit outlasted an idle period](bugs/writes/overload-after-idleness.md)
 - [A write beyond a payload limit was applied in part](bugs/writes/payload-limits-across-shards.md)
