@@ -117,7 +117,7 @@ struct Branch {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Span {
     pub window: RestoreWindow,
-    /// Equal for the spans of one branch.
+    /// Equal for the spans of one branch, if their listings have the same start time.
     pub branch_id: u64,
     /// The end time of the segment that this history shares with an earlier one.
     pub fork_time: Option<Duration>,

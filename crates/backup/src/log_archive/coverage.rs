@@ -224,6 +224,7 @@ impl ShardCoverage {
 /// The arguments of `read_coverages` that are equal for all chains.
 struct CoverageRequest<'a> {
     repository: &'a Repository,
+    bases: &'a [&'a ArchiveBase],
     cursors: BTreeMap<(ArchiveId, ChainId), ArchiveCursor>,
     time: Option<Duration>,
 }
@@ -241,6 +242,7 @@ impl Repository {
             (cursors.iter()).map(|&cursor| ((cursor.archive_id, cursor.chain_id), cursor));
         let request = &CoverageRequest {
             repository: self,
+            bases,
             cursors: cursors.collect(),
             time,
         };
@@ -270,6 +272,13 @@ impl Repository {
 }
 
 impl CoverageRequest<'_> {
+    /// Whether the earliest of `bases` in the archive has the chain. Any other chain began with a split.
+    fn is_initial_chain(&self, archive_id: ArchiveId, chain_id: ChainId) -> bool {
+        let bases = (self.bases.iter()).filter(|base| base.archive_id == archive_id);
+        (bases.min_by_key(|base| base.time))
+            .is_some_and(|base| base.links.iter().any(|link| link.chain_id == chain_id))
+    }
+
     /// Returns the coverage of each of `links`, which belong to one chain.
     fn read_chain(
         &self,
@@ -279,7 +288,12 @@ impl CoverageRequest<'_> {
     ) -> BoxFuture<'_, Result<Vec<ShardCoverage>>> {
         Box::pin(async move {
             let first_link = links.iter().min_by_key(|link| link.start_time);
-            let first_link = *first_link.expect("a chain has a link");
+            let mut first_link = *first_link.expect("a chain has a link");
+            // A child is listed for its parent and for its own backups. `Span::branch_id` depends on the
+            // root of a listing, so both must begin at the cutover.
+            if !self.is_initial_chain(archive_id, first_link.chain_id) {
+                first_link.start_time = Duration::ZERO;
+            }
             let cursor = self.cursors.get(&(archive_id, first_link.chain_id));
             let committed_id = cursor.map(|cursor| cursor.segment_id);
             let chain = (self

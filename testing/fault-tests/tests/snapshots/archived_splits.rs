@@ -219,3 +219,31 @@ fn restore_has_an_index_whose_fence_follows_the_cutover() {
         assert_eq!((config.shard_count, config.payload_schema.len()), (4, 1));
     });
 }
+
+#[test]
+fn late_backup_after_a_split_is_no_fork() {
+    run_simulation(5, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let (host, stores) = (
+            fixture.cluster.get_host(0),
+            fixture.connect_all_hosts().await,
+        );
+        (stores.iter()).for_each(|store| store.set_fault(Fault::RefusedWrite, "plans"));
+        fixture.write_during_split(4, &mut Vec::new()).await;
+        for id in 1..=3 {
+            fixture.write_keys(0..40, Write::Upsert(id)).await;
+            sleep(ARCHIVE_DELAY).await;
+        }
+        stores.iter().for_each(|store| store.clear_fault());
+        sleep(Duration::from_secs(90)).await;
+        assert_eq!(list_backups(&host).await.len(), 2);
+        let state = fixture.write_and_save(0..40, Write::Upsert(4)).await;
+        sleep(2 * ARCHIVE_DELAY).await;
+        // The pass of the schedule searches for forks.
+        set_schedule(&host, Some(DAILY_POLICY)).await.unwrap();
+        assert_eq!(fixture.describe_schedule().await.find_problem(), None);
+        fixture.replace_cluster().await;
+        restore_to_time(&host, None).await.unwrap();
+        assert_eq!(fixture.read_points(TARGET).await, state.records);
+    });
+}
