@@ -108,13 +108,14 @@ async fn find_latest_time(
     let (start_instant, name) = (Instant::now(), &request.source.collection_name);
     let max_time = history.now + MAX_FUTURE_TIME;
     let count = (history.backups).partition_point(|backup| backup.base.time <= max_time);
-    let backups = &history.backups[count.saturating_sub(1)..count];
+    // After a return to old disks, the latest history can continue any backup.
+    let backups = &history.backups[..count];
     let mut coverages = read_coverages(snapshots, backups, &[], None).await?;
-    if coverages
-        .iter()
-        .all(|coverage| coverage.find_end_time().is_none())
-    {
-        coverages = read_coverages(snapshots, &history.backups[..count], &[], None).await?;
+    if let Some(last) = coverages.pop_if(|last| last.find_end_time().is_some()) {
+        // The last backup supersedes the chains that a wrong clock has dated in the future.
+        let max_end_time = history.now + MAX_CLOCK_LEAD + start_instant.elapsed();
+        coverages.retain(|coverage| coverage.find_last_shard_time() <= max_end_time);
+        coverages.push(last);
     }
     let create_message =
         |cause: &str| format!("Cannot restore collection `{name}` to `latest`: {cause}");

@@ -126,6 +126,38 @@ fn time_between_a_loss_and_the_return_to_old_disks_is_a_gap() {
     });
 }
 
+#[test]
+fn latest_after_a_return_to_old_disks_ignores_a_backup_of_the_lost_history() {
+    run_simulation(9, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let hosts = fixture.cluster.list_hosts();
+        fixture.write_keys(0..40, Write::Upsert(1)).await;
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        let images = hosts
+            .iter()
+            .map(|host| host.machine.get_disk().save_image());
+        let images = Vec::from_iter(images);
+        hosts.iter().for_each(Host::restart_process);
+        fixture.write_keys(0..40, Write::Upsert(2)).await;
+        let split =
+            hosts[0].run_request(async |node| node.split_collection(SOURCE, 4, false).await);
+        split.await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(list_backups(&hosts[0]).await.len(), 2);
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        sleep(ARCHIVE_DELAY).await;
+        for (host, image) in hosts.iter().zip(&images) {
+            host.machine.get_disk().restore_image(image);
+            host.restart_process();
+        }
+        let state = fixture.write_and_save(10..30, Write::Upsert(3)).await;
+        sleep(3 * ARCHIVE_DELAY).await;
+        delete_collection(&hosts[0], SOURCE).await;
+        restore_to_time(&hosts[0], None).await.unwrap();
+        assert_target(&hosts[0], &state.records).await;
+    });
+}
+
 /// Runs `request` on `host`, which receives the maps after `change` only a second later.
 async fn run_with_stale_map<T>(
     host: &Host,
