@@ -600,10 +600,17 @@ fn alias_with_the_name_of_a_deleted_collection_restores_both_collections() {
 fn write_that_its_shard_has_refused_as_stale_blocks_no_restore() {
     run_simulation(1, async |simulation| {
         let fixture = start_scheduled(&simulation, 3).await;
+        let params = VectorParams::from_dense(1, Distance::Cosine);
+        let change = create_name_change("added", Some(params));
+        let addition = (fixture.cluster).retry_request(|node| {
+            let change = change.clone();
+            async move { node.change_vector_name(SOURCE, change).await }
+        });
+        addition.await;
         let (cluster, collection) = (&fixture.cluster, fixture.cluster.get_collection(SOURCE));
         let mut point = create_point(0, 1);
-        // The vector of a removed name, whose successor has another dimension.
-        point.vectors.insert(String::new(), vec![1.0].into());
+        // The vector of a removed name of that size, which was not normalized.
+        point.vectors.insert("added".into(), vec![9.0].into());
         let command = ShardCommand::Write {
             map_version: MapVersion::default(),
             write: ShardWrite::Upsert(vec![point.into()]),
