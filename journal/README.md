@@ -201,6 +201,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The first write to a restored shard logged its large filter for every batch](bugs/backups/large-filter-after-restore.md)
 - [`latest` from a running cluster's directory store restored an old state](bugs/backups/latest-missed-an-idle-segment.md)
 - [`latest` restored a deleted collection](bugs/backups/latest-restored-a-deleted-collection.md)
+- [After a return to disk images, `latest` restored the lost history](bugs/backups/latest-restored-a-lost-history.md)
 - [A live restore behind an aborted move made its shard depend on one rack](bugs/backups/live-restore-behind-aborted-move.md)
 - [A restore into a live shard left two of four replicas in one rack](bugs/backups/live-restore-broke-rack-tolerance.md)
 - [A long replay can fill a small disk (open)](bugs/backups/long-replay-fills-a-small-disk.md)
@@ -235,6 +236,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A backup failed after 2 s of an S3 outage](bugs/backups/s3-closed-connections.md)
 - [A rejoin made intact snapshots unreadable](bugs/backups/snapshots-after-a-rejoin.md)
 - [Snapshots were not scrubbed](bugs/backups/snapshots-were-not-scrubbed.md)
+- [After a split, one cluster's archive counted as two histories](bugs/backups/split-reported-a-false-fork.md)
 - [A split during an outage of the store left a gap](bugs/backups/split-retired-unarchived-parents.md)
 - [A refused write blocked restores to a time](bugs/backups/stale-write-blocked-restores.md)
 - [`status` showed no gap between the end of a chain and the start of the next](bugs/backups/status-missed-an-ended-chain.md)
@@ -321,6 +323,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A small upsert into 4,096 shards ended all nodes](bugs/memory/buffer-blocks-of-many-shards.md)
 - [A returning node exhausted its memory at every start](bugs/memory/catch-up-memory.md)
 - [Large reads waited for each other for 30 s](bugs/memory/circular-memory-waits.md)
+- [Many collections end a node at every start](bugs/memory/collections-exhaust-memory.md)
 - [Concurrent scrolls with a large limit ended the node](bugs/memory/deep-scroll-memory.md)
 - [One large deferred row made an idle node refuse requests on its field](bugs/memory/deferred-rows-refused-reads.md)
 - [Delegated searches ended their delegate](bugs/memory/delegated-search-memory.md)
@@ -338,6 +341,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A phrase on a large text ended all replicas, and again at every start](bugs/memory/phrase-exhausted-memory.md)
 - [Points can fill the memory of a node (open)](bugs/memory/points-fill-memory.md)
 - [A burst of upserts through many coordinators ended a leader, and then its successor](bugs/memory/queued-proposal-memory.md)
+- [Slow reads beside overwrites end a node](bugs/memory/reads-beside-overwrites.md)
 - [The points that a node had missed ended it after its return](bugs/memory/returning-node-memory.md)
 - [A split by a large factor ended all nodes of its shard](bugs/memory/split-memory.md)
 - [Custom stop words made a small request end a node](bugs/memory/stop-words-in-each-condition.md)
