@@ -50,6 +50,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Versions of stored formats and of the peer protocol](decisions/format-versions.md)
 - [Founding a cluster only once](decisions/founding.md)
 - [Full disks](decisions/full-disk.md)
+- [The capacity of 120 small machines](decisions/full-width-capacity.md)
 - [A large group displaced all others from a prefetch](decisions/grouped-prefetch-passes.md)
 - [Encoding payloads for gRPC](decisions/grpc-responses.md)
 - [Only a recovery changes the membership unsafely](decisions/guarded-removals.md)
