@@ -7,3 +7,40 @@ Release 0.4.0 served 2,000 to 3,000 searches/s without errors on 120 machines of
 
 What does a search wait for now, and what uses the CPUs: packets, scans or coordination? Which machines saturate first? Only the full width has 40 parts per search on
 machines of unequal speeds, so no smaller cluster answers it.
+
+## Method
+
+120 servers with 4 vCPUs in six racks, and 6 clients with 8, on shared AMD EPYC virtual machines. Four in five servers lacked AVX-512, and the hosts took about 2 cores from three to five of them at a time.
+The network is a user-space tunnel that uses the machines' CPUs, with round trips of 2 to 3 ms. The data is **8 million** synthetic 1536-d points instead of 2 billion, in 64 shards with three replicas, so
+24 replica sets have two shards and 16 have one. Peers are encrypted, and the builds have link-time optimization. Searches use no filter and the four filters in equal shares, with 15 writes per 80 searches.
+The tools and the limits are those of [the earlier run](time-use.md#method). Each figure is one window of 8 or 10 s unless stated.
+
+## Before: `cf71971b`
+
+No answer was wrong in 744,000 checked searches. **The host of one client took 5 of its 8 cores, so the clients' p99 is too high by an unknown amount.** The p99 in parentheses is the servers' own.
+
+| Phase | Took | Limit | Finished: 50%, 90%, last | Cores of 4: server, other, stolen, idle | What the others waited for |
+| --- | --- | --- | --- | --- | --- |
+| Upload | 42 s | 41 s | 40, 40, 42 s | 0.8, 0.9, 0.0, 2.3 | The clients' links, at 199 MB/s |
+| Indexing after it | 229 s | 7 s | 213, 217, 219 s | 0.3, 0.3, 0.0, 3.5 | One node. It trained for 3.5 million vectors in 91 s, then for 8 million in 108 s, and calibrated for 32 s |
+| 3,000 searches/s | p50 34, p99 888 (204) ms | 12 ms | | 1.0, 0.8, 0.0, 2.1 | The slowest of 40 parts: a typical part took 7 ms, and its round 20 |
+| Saturation | **5,200/s** | 80,000/s with the tunnel | | 1.6, 0.9, 0.0, 1.4 | One replica set, whose parts took 460 ms while the median set's took 6 |
+
+| Offered searches/s | Succeeded | Recall@10 | CPU ms per search: server, other | kB, packets per search | Scan: mean, p50 in ms | Hedges per search |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,000 | All | 0.997 | 40, 32 | 219, 261 | 0.68, 0.49 | 0.11 |
+| 4,000 | All but 140 | 0.999 | 41, 26 | 229, 224 | 0.80, 0.57 | 0.57 |
+| 8,000 | 5,155 per second | 0.997 | 36, 21 | 219, 198 | 0.80, 0.47 | 0.78 |
+| 12,000 with `hnsw_ef` 16 | 7,963 per second | 0.978 | 22, 15 | 159, 150 | 0.41, 0.20 | 0.81 |
+
+That is **slower than 0.4.0**, which saturated at 5,400 to 7,600/s and scanned in 0.24 ms. The table changed the order of the work:
+
+1. **Scans came first, not coordination.** The budget was 490 to 1,080 lists, for a recall far above 0.95.
+2. **Three replica sets set the capacity, and none had a starved machine.** All their replicas used 0.3 to 0.4 cores on the query pool, and no other node over 0.02. So a few shards had a far more expensive plan for a frequent query.
+3. **A saturated machine leaves the server 2.25 of its 4 cores.** The tunnel takes 1.1 at 10,000 packets/s, the host 0.4 for the virtual devices, and 0.3 stay idle. So 20,000/s need 13 ms per search on evenly loaded machines.
+4. **The replicas of one set were balanced, and the sets were not.** With cheap scans, the weakest set had two starved machines, which still coordinated 47 and 54 searches/s. Hedges added 6% to 33% to the weakest set's parts.
+5. **Nothing was batched.** At 8,000/s, a search waited for 0.3 flushes, and under 2% were delegated.
+
+Wrong guess: that routing within a set was the gap. All three machines of the weakest set had 0.2 to 0.4 idle cores.
+
+A first upload failed. One coordinator's heartbeats were late for over a second, so it took itself for the minority of two shards, and answered two upserts with 504. The measured upload omitted that coordinator.
