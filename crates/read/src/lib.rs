@@ -31,6 +31,7 @@ mod shard_reader;
 mod sparse_rounds;
 mod sparse_search;
 mod text_search;
+mod utilization;
 mod view_loads;
 
 pub use collection_size::measure_collection;

@@ -20,6 +20,7 @@ use crate::{
     serving::ReadServer,
     sparse_search::SearchSparse,
     text_search::SearchText,
+    utilization::report_utilization,
 };
 
 /// Runs a [`ReadOperation`] on one replica of each shard, and serves those of other nodes.
@@ -42,6 +43,7 @@ impl ShardReader {
         replication: Replication,
         reconciler: Reconciler,
     ) -> Arc<Self> {
+        (runtime.spawn_task(report_utilization(transport.clone()))).detach();
         let reader = Arc::new(Self {
             read_router: ReadRouter::new(transport.clone()),
             in_flight_limit: InFlightLimit::new(),

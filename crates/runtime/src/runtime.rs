@@ -61,6 +61,7 @@ pub trait Platform: Send + Sync {
     fn spawn_future(&self, executor: Executor, future: BoxFuture<'static, ()>) -> TaskHandle;
     fn submit_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
     fn get_thread_count(&self, pool: Pool) -> usize;
+    fn get_foreground_busy_time(&self) -> Duration;
     fn generate_random_u64(&self) -> u64;
     fn get_unix_time(&self) -> Duration;
     fn measure_memory(&self) -> MemorySample;
@@ -202,6 +203,12 @@ impl Runtime {
     /// Returns how many jobs `pool` runs in parallel.
     pub fn get_thread_count(&self, pool: Pool) -> usize {
         self.0.platform.get_thread_count(pool)
+    }
+
+    /// Returns for how long the average thread of [`Executor::Foreground`] has polled tasks. This
+    /// includes the time in which a quota, other processes or the host have kept it from a CPU.
+    pub fn get_foreground_busy_time(&self) -> Duration {
+        self.0.platform.get_foreground_busy_time()
     }
 
     /// Returns a value from a cryptographic generator, or from the seed in a simulation.

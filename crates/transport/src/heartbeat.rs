@@ -46,8 +46,8 @@ const CONNECT_STEP_COUNT: u32 = 20;
 pub struct Gauges {
     /// The version of the node's published shard map.
     pub map_version: MapVersion,
-    /// Keeps the released encoding. Releases before 0.5.0 report their CPU utilization here.
-    cpu_permille: u16,
+    /// The recent utilization of the foreground threads. Releases before 0.5.0 report that of all threads.
+    pub cpu_permille: u16,
     pub disk_stall: DiskStall,
 }
 

@@ -489,6 +489,10 @@ impl Transport {
         self.0.gauges.lock().disk_stall = disk_stall;
     }
 
+    pub fn set_cpu_permille(&self, cpu_permille: u16) {
+        self.0.gauges.lock().cpu_permille = cpu_permille;
+    }
+
     pub fn set_map_version(&self, map_version: MapVersion) {
         self.0.gauges.lock().map_version = map_version;
     }

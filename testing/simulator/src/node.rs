@@ -43,6 +43,7 @@ struct Machine {
     process: Mutex<Arc<Process>>,
     stop_reason: Mutex<Option<String>>,
     clock_offset_ms: Mutex<i64>,
+    busy_time: Mutex<Duration>,
     available_memory_bytes: Mutex<u64>,
     memory_limit_bytes: Mutex<u64>,
     /// The pool whose jobs never start, and those jobs.
@@ -66,6 +67,7 @@ impl SimulatedNode {
             process: Mutex::new(Process::new(name)),
             stop_reason: Mutex::default(),
             clock_offset_ms: Mutex::default(),
+            busy_time: Mutex::default(),
             available_memory_bytes: Mutex::new(DEFAULT_MEMORY_BYTES),
             memory_limit_bytes: Mutex::new(u64::MAX),
             blocked_pool: Mutex::default(),
@@ -196,6 +198,11 @@ impl SimulatedNode {
         *self.machine.blocked_pool.lock() = Some((pool, Vec::new()));
     }
 
+    /// Increases [`Runtime::get_foreground_busy_time`], to which simulated tasks add nothing.
+    pub fn add_busy_time(&self, duration: Duration) {
+        *self.machine.busy_time.lock() += duration;
+    }
+
     /// Skews [`Runtime::get_unix_time`] on this machine.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         *self.machine.clock_offset_ms.lock() = offset_ms;
@@ -248,6 +255,10 @@ impl Platform for SimulatedPlatform {
 
     fn get_thread_count(&self, _pool: Pool) -> usize {
         POOL_THREAD_COUNT
+    }
+
+    fn get_foreground_busy_time(&self) -> Duration {
+        *self.machine.busy_time.lock()
     }
 
     fn generate_random_u64(&self) -> u64 {

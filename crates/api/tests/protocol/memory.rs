@@ -50,6 +50,10 @@ impl Platform for TestPlatform {
         1
     }
 
+    fn get_foreground_busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn generate_random_u64(&self) -> u64 {
         rand::random()
     }

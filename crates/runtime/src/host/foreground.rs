@@ -47,6 +47,7 @@ pub struct ForegroundExecutor {
     /// Runs only the tasks that libraries spawn on it.
     driver: tokio::runtime::Runtime,
     gate: &'static Gate,
+    thread_count: u32,
     watchdog_timer: OwnedFd,
     state: Mutex<State>,
 }
@@ -63,6 +64,8 @@ struct State {
     /// A stack, because the last thread has the warmest caches.
     sleeping_threads: Vec<Thread>,
     running_task_count: usize,
+    /// The sum of the durations of all finished polls.
+    busy_time: Duration,
     /// Set whenever a task runs.
     watchdog_deadline: Option<Instant>,
 }
@@ -99,6 +102,7 @@ impl ForegroundExecutor {
         let executor: &Self = Box::leak(Box::new(Self {
             driver: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
             gate,
+            thread_count: thread_count as u32,
             watchdog_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             state: Mutex::new(State {
                 ready_tasks: RunQueue::new(),
@@ -108,6 +112,7 @@ impl ForegroundExecutor {
                 driver_poll_time: Instant::now(),
                 sleeping_threads: Vec::new(),
                 running_task_count: 0,
+                busy_time: Duration::ZERO,
                 watchdog_deadline: None,
             }),
         }));
@@ -121,6 +126,11 @@ impl ForegroundExecutor {
     /// Polls `future` on the calling thread, which may then use sockets and timers.
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         self.driver.handle().block_on(future)
+    }
+
+    /// Returns for how long the average thread has polled tasks.
+    pub(super) fn get_busy_time(&self) -> Duration {
+        self.state.lock().busy_time / self.thread_count
     }
 
     pub(super) fn spawn_future(
@@ -198,6 +208,7 @@ impl ForegroundExecutor {
             Instant::now()
         });
         state.running_task_count -= 1;
+        state.busy_time += end_time - now;
         history.record_poll(end_time - now);
         state.ready_tasks.record_poll(class, end_time - now);
         end_time

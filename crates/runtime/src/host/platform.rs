@@ -133,6 +133,10 @@ impl Platform for HostPlatform {
         self.core_count
     }
 
+    fn get_foreground_busy_time(&self) -> Duration {
+        ForegroundExecutor::find_started().map_or(Duration::ZERO, ForegroundExecutor::get_busy_time)
+    }
+
     fn generate_random_u64(&self) -> u64 {
         rand::random()
     }

@@ -29,6 +29,7 @@ const PACKET_BYTES: usize = 1500;
 /// The first data that was written to a connection.
 type Greeting = Arc<OnceLock<Bytes>>;
 type GreetingFilter = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
+type WriteDelay = Box<dyn FnMut([usize; 2], usize) -> Duration + Send>;
 
 /// One direction between two hosts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -87,6 +88,7 @@ struct State {
     default_latency_ms: RangeInclusive<u64>,
     link_latencies_ms: BTreeMap<Link, RangeInclusive<u64>>,
     interfaces: BTreeMap<HostIndex, Interface>,
+    compute_write_delay: WriteDelay,
     listeners: BTreeMap<(HostIndex, u16), mpsc::Sender<Box<dyn Connection>>>,
     pipes: Vec<(Link, Weak<Mutex<Pipe>>)>,
     sent_bytes: u64,
@@ -144,6 +146,7 @@ impl SimulatedNetwork {
             default_latency_ms: 0..=2,
             link_latencies_ms: BTreeMap::new(),
             interfaces: BTreeMap::new(),
+            compute_write_delay: Box::new(|_, _| Duration::ZERO),
             listeners: BTreeMap::new(),
             pipes: Vec::new(),
             sent_bytes: 0,
@@ -186,6 +189,15 @@ impl SimulatedNetwork {
             };
             (host_index, interface)
         }));
+    }
+
+    /// Delays each write by the result of `compute_delay`. It receives the indexes of the source and
+    /// the target in the order of `add_node`, and the byte count. It must not call the network.
+    pub fn set_write_delay(
+        &self,
+        compute_delay: impl FnMut([usize; 2], usize) -> Duration + Send + 'static,
+    ) {
+        self.0.state.lock().compute_write_delay = Box::new(compute_delay);
     }
 
     /// Blocks what `source` sends to `target`. Established connections still deliver the reverse

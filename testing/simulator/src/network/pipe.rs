@@ -192,6 +192,7 @@ impl AsyncWrite for PipeWriter {
             wake_task(&mut pipe.reader_waker);
         }
         let arrival_time = state.reserve_bandwidth(self.link, byte_count)
+            + (state.compute_write_delay)([self.link.source, self.link.target], byte_count)
             + state.generate_latency(self.link, environment);
         pipe.segments
             .push_back((arrival_time, Bytes::copy_from_slice(&data[..byte_count])));
