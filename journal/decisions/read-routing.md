@@ -74,3 +74,15 @@ search p99 from 120 to 87 ms. In the simulator, they fell from 26% to under 5%.
 Wrong guess, in a test: that delays of 15 ms on all other nodes would bring reads back to one whose round trips are 12 ms longer. An unused node is assumed to be as busy as the mean, so that needs longer queues.
 
 **The balance of a saturated cluster without the CPU weights was not measured on real machines.** With 24 processes at 1,200 searches/s and no fault, single runs had a p99 of 171 ms with the old routing and 101 with the new.
+
+## No hedges on saturated replicas
+
+On [120 machines](full-width-capacity.md), hedges added 6% to 33% to the parts of the weakest replica set, and so lowered the capacity. Their budget is 5% of all parts, which is 2.7 per search, and that set got nearly all of them.
+The cost of its other replicas did not prevent them: a coordinator has samples of one replica only, and assumes that the others are as fast as the mean.
+
+A replica that reports a utilization of 85% or more now gets a hedge only after 1 s. A silent node still fails its calls after 300 ms. Without the rule, the simulator's test of it hedges after five normal latencies.
+
+| Option | Assessment |
+| --- | --- |
+| A budget for each replica set | Not built. At 3,000 searches/s, a set with a starved machine needs hedges for more than 5% of its parts, and they are cheap there. |
+| Samples from cancelled hedges | Not built. Each of 120 coordinators would have to learn of the overload by adding to it. |

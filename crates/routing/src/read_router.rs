@@ -40,6 +40,9 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
 const HEDGE_DELAY_FACTOR: u32 = 4;
 /// A hedge needs its call, and a barrier that takes about as long on a slow node.
 const HEDGE_COST_FACTOR: u32 = 2;
+/// From this utilization, a node receives only the hedges of stalled reads. All hedges of a wide read
+/// would otherwise go to its most overloaded replica set.
+const SATURATED_CPU_PERMILLE: u16 = 850;
 const LATENCY_WINDOW_READ_COUNT: u32 = 256;
 /// Each completed read earns one token, so hedges add at most 5% to the load.
 const HEDGE_COST_TOKENS: u32 = 20;
@@ -206,12 +209,17 @@ impl ReadRouter {
                 .filter_map(|replica| {
                     let status = self.transport.get_peer_status(replica.node_id);
                     let (costs, times) = (&self.state.lock().costs, status.recent_round_trip_times);
-                    (!status.is_down)
-                        .then(|| costs.estimate_cost(replica.node_id, times, Instant::now()))
+                    (!status.is_down).then(|| match status.gauges.cpu_permille {
+                        SATURATED_CPU_PERMILLE.. => MIN_STALL_DELAY,
+                        _ => {
+                            costs.estimate_cost(replica.node_id, times, Instant::now())
+                                * HEDGE_COST_FACTOR
+                        }
+                    })
                 });
             costs.min()
         });
-        shard_costs.max().unwrap_or_default() * HEDGE_COST_FACTOR
+        shard_costs.max().unwrap_or_default()
     }
 
     /// Counts a read toward the load of `node_id` until the result is dropped.

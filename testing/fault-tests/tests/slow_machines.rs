@@ -162,3 +162,35 @@ fn stalled_part_is_hedged_after_a_few_normal_latencies() {
         assert!((4.0..7.0).contains(&ratio), "{ratio}");
     });
 }
+
+#[test]
+fn delayed_part_is_not_repeated_on_saturated_replicas_before_it_stalls() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_cluster(&simulation).await;
+        let saturate_hosts = async {
+            loop {
+                let interval = Duration::from_millis(50);
+                (hosts.iter()).for_each(|host| host.machine.add_busy_time(interval));
+                sleep(interval).await;
+            }
+        };
+        let searches = async {
+            sleep(WARMUP_DURATION).await;
+            for _ in 0..100 {
+                time_search(&workload, &hosts[0]).await;
+            }
+            let failpoints =
+                Vec::from_iter(hosts[1..].iter().map(|host| host.machine.get_failpoints()));
+            let counters =
+                Vec::from_iter(failpoints.iter().map(|set| set.count_hits(PART_FAILPOINT)));
+            time_search(&workload, &hosts[0]).await;
+            let index = (counters.into_iter()).position(|counter| counter.get_hit_count() > 0);
+
+            let hold = failpoints[index.unwrap()].hold_failpoint(PART_FAILPOINT);
+            let latency = time_search(&workload, &hosts[0]).await;
+            assert_eq!(hold.get_hit_count(), 1);
+            assert!((1000..1100).contains(&latency.as_millis()), "{latency:?}");
+        };
+        tokio::select! { biased; () = searches => {}, () = saturate_hosts => {} }
+    });
+}
