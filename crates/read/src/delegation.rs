@@ -2,7 +2,7 @@
 //!
 //! Clients spread their searches over all nodes, so frames shrink as a cluster grows. A node with a
 //! low search rate therefore forwards each page to a delegate, which coordinates it like one of its
-//! own. A slow node forwards its pages at any rate. A delegate covers all shards after the search has
+//! own. A slow or busy node forwards pages at any rate. A delegate covers all shards after the search has
 //! reached it (G2, G9). See `journal/decisions/search-delegation.md`.
 
 use std::{pin::pin, sync::Arc, time::Duration};
@@ -38,8 +38,6 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
 const TIMEOUT_FACTOR: u32 = 4;
 /// Longer than a failover, which delays the searches of all coordinators alike.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
-/// A node compares itself with this many others per search, to find out whether it is slow.
-const COMPARED_NODE_COUNT: usize = 4;
 
 type Rankings = Vec<Vec<ScoredRecord>>;
 
@@ -122,34 +120,26 @@ fn choose_delegates(
     resolved: &ResolvedCollection,
 ) -> Option<(NodeId, NodeId)> {
     let reader = &executor.reader;
-    let (map, own_id) = (reader.cluster.load_map(), reader.transport.get_node_id());
-    let mut history = executor.search_history.lock();
-    let load = history.record_arrival(Instant::now());
+    let own_id = reader.transport.get_node_id();
+    let (mut weights, mut history) = (
+        executor.delegate_weights.lock(),
+        executor.search_history.lock(),
+    );
+    weights.refresh_weights(&reader.transport, &reader.cluster.load_map());
+    let load = history.record_arrival(Instant::now()).unwrap_or_default();
     let topology = Topology {
-        node_count: map.nodes.len(),
-        own_index: map.nodes.keys().position(|&node_id| node_id == own_id)?,
+        nodes: &weights.nodes,
+        own_id,
         core_count: reader.runtime.get_thread_count(Pool::Query),
         cover_node_count: (reader.read_router).estimate_node_count(&resolved.collection.config),
         replication_factor: resolved.collection.config.replication_factor as usize,
     };
-    let is_usable = |&node_id: &NodeId| {
-        !history.is_penalized(node_id)
-            && reader.transport.get_peer_status(node_id).is_responsive()
-            && !reader.transport.is_clearly_slower(node_id, own_id)
-    };
-    let unix_time = reader.runtime.get_unix_time();
-    let mut faster_ids = (map.nodes.keys().chain(map.nodes.keys()).copied())
-        .skip((topology.own_index + unix_time.as_secs() as usize) % topology.node_count)
-        .take(COMPARED_NODE_COUNT)
-        .filter(|&node_id| reader.transport.is_clearly_slower(own_id, node_id))
-        .filter(is_usable);
-    if let Some(node_ids) = faster_ids.next().zip(faster_ids.next()) {
-        return Some(node_ids);
-    }
-    let mut node_ids = (topology.iterate_delegate_indexes(load?, unix_time))
-        .filter_map(|index| map.nodes.keys().nth(index).copied())
+    let mut node_ids = (topology.iterate_delegates(load, history.draw_sample())?)
         .take_while(|&node_id| node_id != own_id)
-        .filter(is_usable);
+        .filter(|&node_id| {
+            !history.is_penalized(node_id)
+                && reader.transport.get_peer_status(node_id).is_responsive()
+        });
     Some((node_ids.next()?, node_ids.next().unwrap_or(own_id)))
 }
 
@@ -171,6 +161,7 @@ async fn call_delegates(
         Ok(rankings) => rankings,
         Err(_) => {
             let hedge = async {
+                let _permit = executor.delegate_hedge_permits.acquire().await;
                 match reader.read_router.try_spend_hedge_tokens() {
                     true => call_delegate(secondary_id).await,
                     false => None,
@@ -200,11 +191,21 @@ fn measure_rankings(rankings: &Rankings) -> Result<usize> {
     Ok(size.get_memory_bytes())
 }
 
+/// A node knows that it is saturated about a second before its peers do.
+fn is_unfit_delegate(executor: &QueryExecutor) -> bool {
+    let (reader, mut weights) = (&executor.reader, executor.delegate_weights.lock());
+    weights.refresh_weights(&reader.transport, &reader.cluster.load_map());
+    weights.has_zero_weight(reader.transport.get_node_id())
+}
+
 async fn serve_delegated_search(
     executor: Arc<QueryExecutor>,
     search: DelegatedSearch,
 ) -> Option<Rankings> {
     let _permit = executor.delegate_permits.try_acquire().ok()?;
+    if is_unfit_delegate(&executor) {
+        return None;
+    }
     let (runtime, cluster) = (&executor.reader.runtime, &executor.reader.cluster);
     runtime.pass_failpoint("node.delegated_search").await;
     // The caller's hedge and timeout bound this wait.

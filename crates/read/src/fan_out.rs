@@ -65,7 +65,7 @@ pub async fn read_shards<O: ReadOperation>(
         reader,
         resolved,
         operation: Arc::new(operation),
-        frame_budget: (reader.read_router).get_frame_budget(&resolved.collection.config),
+        frame_budget: reader.get_frame_budget(&resolved.collection.config),
         hedged_node_ids: Mutex::default(),
     };
     let (mut backoff, memory_retry) = (ShardBackoff::default(), MemoryRetry::new());
@@ -216,6 +216,8 @@ impl<O: ReadOperation> FanOut<'_, O> {
         let part_count = shard_ids.len().min(budget.peer_count as usize);
         // The calls report a failure to encode.
         let request_bytes = measure_encoding(&self.operation).unwrap_or_default();
+        let start_time = Instant::now();
+        scopeguard::defer! { self.reader.flush_interval.record_read(start_time.elapsed()); }
         let timer = self.reader.runtime.start_stage(Stage::InFlightWait);
         let read = async {
             drop(timer);

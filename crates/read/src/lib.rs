@@ -3,8 +3,10 @@
 mod batch_tasks;
 mod collection_size;
 mod delegate_choice;
+mod delegate_weights;
 mod delegation;
 mod fan_out;
+mod flush_interval;
 mod groups;
 mod in_flight_limit;
 mod joined_hits;

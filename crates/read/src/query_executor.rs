@@ -7,14 +7,16 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
-    delegate_choice::SearchHistory, plan_lengths::PlanLengths, query_samples::QuerySamples,
-    repeated_search::RepeatedSearch, search::Search, search_phases::SearchPhase,
-    shard_reader::ShardReader,
+    delegate_choice::SearchHistory, delegate_weights::DelegateWeights, plan_lengths::PlanLengths,
+    query_samples::QuerySamples, repeated_search::RepeatedSearch, search::Search,
+    search_phases::SearchPhase, shard_reader::ShardReader,
 };
 
 /// A delegate declines searches beyond this count. After a step in the load, all nodes underestimate
 /// their rates and choose the same few delegates, whose queues would take seconds to drain.
 const MAX_DELEGATED_SEARCH_COUNT: usize = 128;
+/// When one replica set stalls, the delegates of all searches are late, and hedges only add load.
+const MAX_DELEGATE_HEDGE_COUNT: usize = 4;
 
 /// Plans clients' queries, and runs their stages through a [`ShardReader`].
 pub struct QueryExecutor {
@@ -22,8 +24,11 @@ pub struct QueryExecutor {
     pub(crate) storage: Arc<StorageContext>,
     pub(crate) plan_lengths: Arc<PlanLengths>,
     pub(crate) search_history: Mutex<SearchHistory>,
+    pub(crate) delegate_weights: Mutex<DelegateWeights>,
     /// One permit for each search that this node coordinates for another node.
     pub(crate) delegate_permits: Semaphore,
+    /// One permit for each search that this node has sent to a second delegate.
+    pub(crate) delegate_hedge_permits: Semaphore,
     pub query_samples: QuerySamples,
 }
 
@@ -38,7 +43,9 @@ impl QueryExecutor {
             storage,
             plan_lengths: Arc::default(),
             search_history: Mutex::default(),
+            delegate_weights: Mutex::default(),
             delegate_permits: Semaphore::new(MAX_DELEGATED_SEARCH_COUNT),
+            delegate_hedge_permits: Semaphore::new(MAX_DELEGATE_HEDGE_COUNT),
             query_samples: QuerySamples::default(),
         })
     }

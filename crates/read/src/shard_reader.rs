@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use liveshard_cluster::Cluster;
+use liveshard_model::CollectionConfig;
 use liveshard_replication::Replication;
 use liveshard_routing::ReadRouter;
 use liveshard_runtime::Runtime;
 use liveshard_transfer::Reconciler;
-use liveshard_transport::Transport;
+use liveshard_transport::{FrameBudget, Transport};
 
 use crate::{
     collection_size::MeasureSize,
+    flush_interval::FlushInterval,
     in_flight_limit::InFlightLimit,
     operations::{
         CollectStatistics, Count, CountFacets, CountFrequentFacets, CountUuidFacets, FindIds,
@@ -30,6 +32,7 @@ pub struct ShardReader {
     pub(crate) cluster: Cluster,
     pub read_router: ReadRouter,
     pub(crate) in_flight_limit: InFlightLimit,
+    pub(crate) flush_interval: FlushInterval,
     pub(crate) server: Arc<ReadServer>,
     pub(crate) remote_parts: Arc<RemoteParts>,
 }
@@ -47,6 +50,7 @@ impl ShardReader {
         let reader = Arc::new(Self {
             read_router: ReadRouter::new(transport.clone()),
             in_flight_limit: InFlightLimit::new(),
+            flush_interval: FlushInterval::default(),
             server: ReadServer::new(runtime.clone(), cluster.clone(), replication, reconciler),
             remote_parts: RemoteParts::start(&runtime, &transport),
             runtime,
@@ -69,6 +73,15 @@ impl ShardReader {
         reader.register_operation::<FindVersions>();
         reader.register_operation::<CollectStatistics>();
         reader
+    }
+
+    /// Returns `None` if reads of a collection with `config` contact too few nodes to be batched.
+    pub(crate) fn get_frame_budget(&self, config: &CollectionConfig) -> Option<FrameBudget> {
+        let peer_count = self.read_router.estimate_node_count(config) as u32;
+        (self.read_router.has_wide_reads(config)).then(|| FrameBudget {
+            flush_interval: self.flush_interval.get_interval(peer_count),
+            peer_count,
+        })
     }
 
     /// Lets other nodes run `O` on this node's replicas.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use liveshard_transport::Transport;
 use tokio::time::{Instant, sleep};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Keeps the utilization in this node's heartbeats current. Never returns.
 pub(crate) async fn report_utilization(transport: Transport) {

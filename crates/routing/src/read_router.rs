@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::{CollectionConfig, NodeId, ShardId};
 use liveshard_shard_map::Collection;
-use liveshard_transport::{FrameBudget, PeerStatus, Transport};
+use liveshard_transport::{PeerStatus, Transport};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -25,16 +25,6 @@ const MAX_PENALTY_DURATION: Duration = Duration::from_millis(250);
 /// These raise the cost of a penalized node, so that only a far slower one remains a worse choice.
 const PENALTY_COST_FACTOR: u32 = 3;
 const PENALTY_COST: Duration = Duration::from_millis(5);
-/// The flush interval as a multiple of the mean latency, so that frames grow as a cluster saturates.
-/// The latency includes the wait for a flush and the scans of a frame, which both grow with the
-/// interval. From a factor of about 1, it diverges.
-const FLUSH_INTERVAL_FACTOR: f64 = 0.6;
-/// A coordinator with many reads in flight fills its frames quickly, so it flushes less often: each
-/// adds this much to its shortest interval, up to `MAX_FILL_INTERVAL`.
-const FILL_INTERVAL_PER_READ: Duration = Duration::from_millis(1);
-const MAX_FILL_INTERVAL: Duration = Duration::from_millis(8);
-const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(4);
-const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(25);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
 /// The hedge delay as a multiple of the mean latency.
 const HEDGE_DELAY_FACTOR: u32 = 4;
@@ -117,25 +107,6 @@ impl ReadRouter {
 
     pub fn has_wide_reads(&self, config: &CollectionConfig) -> bool {
         self.estimate_node_count(config) >= WIDE_READ_NODE_COUNT
-    }
-
-    /// Returns `None` if reads of a collection with `config` contact too few nodes to be batched.
-    pub fn get_frame_budget(&self, config: &CollectionConfig) -> Option<FrameBudget> {
-        self.has_wide_reads(config).then(|| {
-            let (peer_count, state) = (self.estimate_node_count(config) as u32, self.state.lock());
-            let part_count: u32 = state
-                .loads
-                .values()
-                .map(|load| load.pending_read_count)
-                .sum();
-            let fill_interval = FILL_INTERVAL_PER_READ * part_count / peer_count;
-            let min_interval = fill_interval.clamp(MIN_FLUSH_INTERVAL, MAX_FILL_INTERVAL);
-            let interval = state.mean_latency.mul_f64(FLUSH_INTERVAL_FACTOR);
-            FrameBudget {
-                flush_interval: interval.clamp(min_interval, MAX_FLUSH_INTERVAL),
-                peer_count,
-            }
-        })
     }
 
     /// Assigns each of `shard_ids` to exactly one node, or returns a shard with no usable replica.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, select_all};
+use itertools::Itertools;
 use liveshard_fault_tests::{Host, TestCluster, Workload};
 use liveshard_history::Write;
 use liveshard_simulator::{Simulation, run_simulation};
@@ -93,5 +94,65 @@ fn delegates_accept_a_bounded_share_of_a_burst() {
         }
         let accepted_counts = holds.iter().map(|hold| hold.get_hit_count());
         assert_eq!(accepted_counts.max(), Some(128));
+    });
+}
+
+/// Returns the searches that each of `hosts` coordinates for others, while each receives `search_rate`.
+async fn count_delegated_searches(
+    workload: &Workload,
+    hosts: &[Host],
+    search_rate: u32,
+    second_count: u32,
+) -> Vec<u64> {
+    let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+    let counters = Vec::from_iter(failpoints.map(|set| set.count_hits(FAILPOINT_NAME)));
+    let clients = hosts.iter().map(async |host| {
+        for _ in 0..search_rate * second_count {
+            let interval = sleep(Duration::from_secs(1) / search_rate);
+            let (points, ()) = tokio::join!(workload.search_neighbors(host, 1), interval);
+            assert_eq!(points.unwrap().len(), 1);
+        }
+    });
+    join_all(clients).await;
+    Vec::from_iter(counters.iter().map(|counter| counter.get_hit_count()))
+}
+
+#[test]
+fn delegate_keeps_its_role_until_it_is_busy() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
+        count_delegated_searches(&workload, &hosts, 20, 1).await;
+        let counts = count_delegated_searches(&workload, &hosts, 20, 2).await;
+        let index = counts.iter().position_max().unwrap();
+        assert_eq!(counts[index], 23 * 40, "{counts:?}");
+
+        let occupy_delegate = async {
+            loop {
+                sleep(Duration::from_millis(100)).await;
+                (hosts[index].machine).add_busy_time(Duration::from_millis(100));
+            }
+        };
+        let searches = async {
+            count_delegated_searches(&workload, &hosts, 20, 4).await;
+            let counts = count_delegated_searches(&workload, &hosts, 20, 1).await;
+            assert_eq!((counts[index], counts.iter().sum()), (0, 23 * 20));
+        };
+        tokio::select! { biased; () = searches => {}, () = occupy_delegate => {} }
+    });
+}
+
+#[test]
+fn searches_of_over_20_nodes_are_delegated() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 22).await;
+        let workload = Workload::create_collection(&cluster, "products", 22, 1).await;
+        let (hosts, write) = (cluster.list_hosts(), workload.allocate_write_id());
+        (workload
+            .write_keys(&hosts[0], &[0], Write::Upsert(write))
+            .await)
+            .unwrap();
+        count_delegated_searches(&workload, &hosts, 25, 1).await;
+        let counts = count_delegated_searches(&workload, &hosts, 25, 1).await;
+        assert_eq!(counts.iter().sum::<u64>(), 21 * 25, "{counts:?}");
     });
 }

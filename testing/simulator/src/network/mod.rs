@@ -29,7 +29,7 @@ const PACKET_BYTES: usize = 1500;
 /// The first data that was written to a connection.
 type Greeting = Arc<OnceLock<Bytes>>;
 type GreetingFilter = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
-type WriteDelay = Box<dyn FnMut([usize; 2], usize) -> Duration + Send>;
+type WriteDelay = Box<dyn FnMut([usize; 2], &[u8]) -> Duration + Send>;
 
 /// One direction between two hosts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -192,10 +192,11 @@ impl SimulatedNetwork {
     }
 
     /// Delays each write by the result of `compute_delay`. It receives the indexes of the source and
-    /// the target in the order of `add_node`, and the byte count. It must not call the network.
+    /// the target in the order of `add_node`, and the first data of the connection. It must not call
+    /// the network.
     pub fn set_write_delay(
         &self,
-        compute_delay: impl FnMut([usize; 2], usize) -> Duration + Send + 'static,
+        compute_delay: impl FnMut([usize; 2], &[u8]) -> Duration + Send + 'static,
     ) {
         self.0.state.lock().compute_write_delay = Box::new(compute_delay);
     }

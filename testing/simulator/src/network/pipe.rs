@@ -179,7 +179,7 @@ impl AsyncWrite for PipeWriter {
         if data.is_empty() {
             return Poll::Ready(Ok(0));
         }
-        self.greeting.get_or_init(|| Bytes::copy_from_slice(data));
+        let greeting = self.greeting.get_or_init(|| Bytes::copy_from_slice(data));
         let byte_count = data.len().min(WINDOW_BYTES - pipe.unread_bytes);
         if byte_count == 0 {
             pipe.writer_waker = Some(context.waker().clone());
@@ -192,7 +192,7 @@ impl AsyncWrite for PipeWriter {
             wake_task(&mut pipe.reader_waker);
         }
         let arrival_time = state.reserve_bandwidth(self.link, byte_count)
-            + (state.compute_write_delay)([self.link.source, self.link.target], byte_count)
+            + (state.compute_write_delay)([self.link.source, self.link.target], greeting)
             + state.generate_latency(self.link, environment);
         pipe.segments
             .push_back((arrival_time, Bytes::copy_from_slice(&data[..byte_count])));
