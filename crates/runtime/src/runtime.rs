@@ -26,6 +26,8 @@ pub const MAX_INLINE_COST_NS: usize = 500_000;
 pub enum Executor {
     /// Client requests and replication.
     Foreground,
+    /// The threads of `Foreground`, ahead of its scans. For tasks that only pass on the messages of peers.
+    Messages,
     /// One dedicated thread, so that heartbeats never queue behind other tasks.
     Control,
     /// One dedicated thread for the work that a peer can cause before it has shown the cluster secret.

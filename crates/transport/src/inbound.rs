@@ -168,7 +168,7 @@ async fn admit_connection(
         peer.reconnect_requested.notify_one();
     }
     let task = shared.runtime.spawn_task_on(
-        class.get_executor(),
+        class.get_connection_executor(),
         serve_member(shared.clone(), connection, from, class),
     );
     shared.insert_inbound_connection(from, to.node_id, class, task);

@@ -281,7 +281,7 @@ impl Peer {
         };
         shared
             .runtime
-            .spawn_task_on(class.get_executor(), run_connection)
+            .spawn_task_on(class.get_connection_executor(), run_connection)
             .detach();
         connection
     }

@@ -40,6 +40,15 @@ impl TrafficClass {
         }
     }
 
+    /// Barriers and commits wait for the task of a connection, so it must not queue behind scans.
+    pub(crate) fn get_connection_executor(self) -> Executor {
+        match self.get_executor() {
+            Executor::Foreground => Executor::Messages,
+            executor => executor,
+        }
+    }
+
+    /// Returns the executor of the request handlers.
     pub(crate) fn get_executor(self) -> Executor {
         match self {
             Self::Control => Executor::Control,

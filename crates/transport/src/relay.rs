@@ -52,7 +52,9 @@ pub(crate) async fn start_forwarding(
         let result = result.inspect_err(|error| peer.report_socket_error(None, error));
         tracing::debug!(%from, to = %to.node_id, ?class, ?result, "relayed connection closed");
     };
-    let task = shared.runtime.spawn_task_on(class.get_executor(), forward);
+    let task = shared
+        .runtime
+        .spawn_task_on(class.get_connection_executor(), forward);
     shared.insert_inbound_connection(from, to.node_id, class, task);
     Ok(())
 }

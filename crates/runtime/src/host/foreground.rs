@@ -137,12 +137,28 @@ impl ForegroundExecutor {
         &'static self,
         future: impl Future<Output = ()> + Send + 'static,
     ) -> async_task::Task<()> {
+        self.spawn_with_history(future, PollHistory::new())
+    }
+
+    /// The task runs ahead of the long ones, whatever its polls take.
+    pub(super) fn spawn_short_future(
+        &'static self,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) -> async_task::Task<()> {
+        self.spawn_with_history(future, PollHistory::AlwaysShort)
+    }
+
+    fn spawn_with_history(
+        &'static self,
+        future: impl Future<Output = ()> + Send + 'static,
+        history: PollHistory,
+    ) -> async_task::Task<()> {
         let future = async move {
             // A detached task without any waker would be dropped, with the resources that it holds.
             let _waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
             future.await
         };
-        let history = Arc::new(PollHistory::new());
+        let history = Arc::new(history);
         let schedule =
             WithInfo(move |task, info| self.schedule_task((task, history.clone()), info));
         let (task, handle) = async_task::spawn(future, schedule);
@@ -174,7 +190,8 @@ impl ForegroundExecutor {
             }
             let tasks = &mut *state;
             for task in tasks.yielded_tasks.drain(..) {
-                tasks.ready_tasks.push_task(task, TaskClass::Long);
+                let class = task.1.get_class();
+                tasks.ready_tasks.push_task(task, class);
             }
             now = match state.ready_tasks.pop_task() {
                 Some((task, class)) => self.run_task(&mut state, task, class, now),

@@ -96,8 +96,9 @@ fn build_executor(
 
 impl Platform for HostPlatform {
     fn spawn_future(&self, executor: Executor, mut future: BoxFuture<'static, ()>) -> TaskHandle {
+        let is_foreground = matches!(executor, Executor::Foreground | Executor::Messages);
         let tokio_executor = match executor {
-            Executor::Foreground => &self.foreground_executor,
+            Executor::Foreground | Executor::Messages => &self.foreground_executor,
             Executor::Control => &self.control_executor,
             Executor::Handshake => &self.handshake_executor,
             Executor::Expensive => &self.expensive_executor,
@@ -111,8 +112,11 @@ impl Platform for HostPlatform {
         let future = AssertUnwindSafe(future)
             .catch_unwind()
             .unwrap_or_else(|_| std::process::abort());
-        match ForegroundExecutor::find_started().filter(|_| executor == Executor::Foreground) {
-            Some(executor) => TaskHandle::Foreground(executor.spawn_future(future)),
+        match ForegroundExecutor::find_started().filter(|_| is_foreground) {
+            Some(foreground) if executor == Executor::Messages => {
+                TaskHandle::Foreground(foreground.spawn_short_future(future))
+            }
+            Some(foreground) => TaskHandle::Foreground(foreground.spawn_future(future)),
             None => TaskHandle::Tokio(tokio_executor.spawn(future).abort_handle()),
         }
     }

@@ -5,42 +5,48 @@
 
 use std::{
     collections::VecDeque,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
     time::Duration,
 };
 
 /// Another thread is woken if the last queued task is expected to wait longer.
 const MAX_EXPECTED_WAIT: Duration = Duration::from_micros(250);
-/// A task with a longer mean poll is long.
-const MAX_SHORT_POLL_NS: u32 = 150_000;
-/// A new task is long until five polls have been short, since a request scans only after its barrier.
-const INITIAL_POLL_NS: u32 = 4 * MAX_SHORT_POLL_NS;
-/// The number of polls over which the duration is averaged, for one task and for one class.
-const TASK_WINDOW_POLL_COUNT: u32 = 4;
+const MAX_SHORT_POLL_DURATION: Duration = Duration::from_micros(150);
+/// A task is long if more of its last eight polls were long. Fewer can be preemptions. A new task is
+/// thus long until five polls have been short, since a request scans only after its barrier.
+const MAX_LONG_POLL_COUNT: u32 = 3;
+/// The number of polls over which the duration of a class is averaged.
 const CLASS_WINDOW_POLL_COUNT: u32 = 16;
 /// Bounds the effect of one preemption on a mean.
 const MAX_POLL_DURATION: Duration = Duration::from_millis(2);
-/// After short tasks have run for this long, a long one has its turn.
-const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
+/// After short tasks have run for this long, a long one has its turn. It is several long polls, because
+/// the short tasks of a saturated node need up to half of its time.
+const SHORT_TIME_SLICE: Duration = Duration::from_millis(5);
 
-/// The mean duration of the polls of one task, in nanoseconds.
-pub(super) struct PollHistory(AtomicU32);
+pub(super) enum PollHistory {
+    /// One bit for each of the task's last polls, which is set if that poll was long.
+    Measured(AtomicU8),
+    AlwaysShort,
+}
 
 impl PollHistory {
     pub fn new() -> Self {
-        Self(INITIAL_POLL_NS.into())
+        Self::Measured(u8::MAX.into())
     }
 
     pub fn record_poll(&self, duration: Duration) {
-        let sum = self.0.load(Relaxed) * (TASK_WINDOW_POLL_COUNT - 1)
-            + duration.min(MAX_POLL_DURATION).as_nanos() as u32;
-        self.0.store(sum / TASK_WINDOW_POLL_COUNT, Relaxed);
+        if let Self::Measured(bits) = self {
+            let is_long = duration > MAX_SHORT_POLL_DURATION;
+            bits.store(bits.load(Relaxed) << 1 | u8::from(is_long), Relaxed);
+        }
     }
 
     pub fn get_class(&self) -> TaskClass {
-        match self.0.load(Relaxed) {
-            ..=MAX_SHORT_POLL_NS => TaskClass::Short,
-            _ => TaskClass::Long,
+        match self {
+            Self::Measured(bits) if bits.load(Relaxed).count_ones() > MAX_LONG_POLL_COUNT => {
+                TaskClass::Long
+            }
+            _ => TaskClass::Short,
         }
     }
 }
@@ -114,13 +120,14 @@ mod tests {
     use super::{TaskClass::*, *};
 
     #[test]
-    fn task_is_short_after_five_short_polls_and_until_a_scan() {
+    fn task_is_short_after_five_short_polls_and_until_four_long_ones() {
         let history = PollHistory::new();
-        let classes = [1, 1, 1, 1, 1, 600].map(|duration_us| {
+        let record_poll = |duration_us| {
             history.record_poll(Duration::from_micros(duration_us));
             history.get_class()
-        });
-        assert_eq!(classes, [Long, Long, Long, Long, Short, Long]);
+        };
+        assert_eq!([1; 5].map(record_poll), [Long, Long, Long, Long, Short]);
+        assert_eq!([600; 4].map(record_poll), [Short, Short, Short, Long]);
     }
 
     #[test]

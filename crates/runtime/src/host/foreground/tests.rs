@@ -105,6 +105,29 @@ fn yield_returns_after_the_tasks_of_ready_sockets() {
 }
 
 #[test]
+fn message_task_stays_ahead_of_long_tasks_after_long_polls_and_wakeups_during_them() {
+    let (executor, (sender, receiver)) = (start_executor(1), mpsc::channel());
+    wait_for_output(executor.spawn_future(async move {
+        let long_tasks = Vec::from_iter((0..100).map(|_| {
+            let sender = sender.clone();
+            executor.spawn_future(async move { sender.send(TaskClass::Long).unwrap() })
+        }));
+        let message_task = executor.spawn_short_future(async move {
+            for _ in 0..10 {
+                thread::sleep(Duration::from_micros(200));
+                tokio::task::yield_now().await;
+            }
+            sender.send(TaskClass::Short).unwrap();
+        });
+        message_task.await;
+        join_all(long_tasks).await;
+    }));
+    // Each poll can use up the time slice of the short tasks.
+    let index = receiver.iter().position(|class| class == TaskClass::Short);
+    assert!(matches!(index, Some(..=10)), "{index:?}");
+}
+
+#[test]
 fn no_wakeup_from_another_thread_is_lost() {
     for thread_count in [1, 4] {
         let executor = start_executor(thread_count);
