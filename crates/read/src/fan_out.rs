@@ -25,7 +25,7 @@ use liveshard_runtime::{
     RequestScope, Stage,
     request_scope::{TemporaryMemory, is_request_expensive},
 };
-use liveshard_transport::{FrameBudget, RpcError};
+use liveshard_transport::{CallGroup, FrameBudget, RpcError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -60,12 +60,31 @@ pub async fn read_shards<O: ReadOperation>(
     shard_ids: &[ShardId],
     operation: O,
 ) -> CollectionResult<Vec<O::Output>> {
+    read_shards_in_group(
+        reader,
+        resolved,
+        shard_ids,
+        operation,
+        &CallGroup::default(),
+    )
+    .await
+}
+
+/// Like `read_shards`, for a caller that needs the outputs of all reads in `call_group`.
+pub(crate) async fn read_shards_in_group<O: ReadOperation>(
+    reader: &ShardReader,
+    resolved: &ResolvedCollection,
+    shard_ids: &[ShardId],
+    operation: O,
+    call_group: &CallGroup,
+) -> CollectionResult<Vec<O::Output>> {
     let _timer = reader.runtime.start_stage(Stage::FanOut);
     let fan_out = FanOut {
         reader,
         resolved,
         operation: Arc::new(operation),
         frame_budget: reader.get_frame_budget(&resolved.collection.config),
+        call_group,
         hedged_node_ids: Mutex::default(),
     };
     let (mut backoff, memory_retry) = (ShardBackoff::default(), MemoryRetry::new());
@@ -199,6 +218,8 @@ struct FanOut<'a, O> {
     operation: Arc<O>,
     /// `None` unless the collection's reads are wide.
     frame_budget: Option<FrameBudget>,
+    /// Holds the first attempts of a short wide read.
+    call_group: &'a CallGroup,
     /// The slow nodes whose shards the current attempt has also requested from other nodes.
     hedged_node_ids: Mutex<BTreeSet<NodeId>>,
 }
@@ -388,6 +409,8 @@ impl<O: ReadOperation> FanOut<'_, O> {
         ]
         .concat();
         let _timer = self.reader.runtime.start_stage(Stage::Hedge);
+        // The response of `primary` must cancel the hedge at once.
+        self.call_group.stop_deferring_wakeups();
         match select(
             primary,
             self.cover_shards(&assignment.shard_ids, &exclusions),
@@ -462,17 +485,26 @@ impl<O: ReadOperation> FanOut<'_, O> {
         };
         let (start_time, _pending_read) =
             (Instant::now(), read_router.track_read(assignment.node_id));
-        let (output, barrier_duration) = match &attempt.remote_part {
+        let ((output, barrier_duration), end_time) = match &attempt.remote_part {
             Some(part) => {
                 let (parts, node_id) = (&self.reader.remote_parts, assignment.node_id);
-                let _timer = self.reader.runtime.start_stage(Stage::PartCall);
-                part.read_shards(parts, node_id, request, attempt.frame_budget)
-                    .await?
+                let timer = self.reader.runtime.start_stage(Stage::PartCall);
+                // The router counts a long read until its response.
+                let call_group = self.is_hedged().then_some(self.call_group);
+                let call =
+                    part.read_shards(parts, node_id, request, attempt.frame_budget, call_group);
+                let (output, arrival_time) = call.await?;
+                timer.stop_at(arrival_time);
+                (output, arrival_time)
             }
-            None => read_local_shards(&self.reader.server, &request).await?,
+            None => {
+                // Boxed, so that it does not enlarge the future of every remote part.
+                let read = Box::pin(read_local_shards(&self.reader.server, &request));
+                (read.await?, Instant::now())
+            }
         };
         if self.is_hedged() {
-            read_router.record_latency(assignment.node_id, start_time.elapsed(), barrier_duration);
+            read_router.record_latency(assignment.node_id, end_time - start_time, barrier_duration);
         }
         let size = ResultSize::default();
         O::measure_output(&output, &size)?;

@@ -23,7 +23,7 @@ use liveshard_runtime::{
     RequestScope, Runtime, Stage,
     request_scope::{charge_memory, release_memory, reserve_memory, reserve_temporary_memory},
 };
-use liveshard_transport::{FrameBudget, Rpc, RpcError, TrafficClass, Transport};
+use liveshard_transport::{CallGroup, FrameBudget, Rpc, RpcError, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -76,7 +76,14 @@ impl<O: ReadOperation, const IS_BULK: bool> Rpc for ReadPart<O, IS_BULK> {
         O::CLASS
     };
     type Response = PartResponse<O::Output>;
+
+    fn is_failure(encoded_response: &[u8]) -> bool {
+        encoded_response.first() == Some(&REFUSAL_VARIANT_INDEX)
+    }
 }
+
+/// The first byte of an encoded `PartResponse::Refusal`.
+const REFUSAL_VARIANT_INDEX: u8 = 1;
 
 /// An output is `None` if it was sent in chunks. The first two variants encode like a `Result`.
 #[derive(Serialize, Deserialize)]
@@ -161,22 +168,23 @@ impl RemotePart {
         self.has_progress.swap(false, Relaxed)
     }
 
-    /// With a `frame_budget`, the call may wait for a batch. On success, the caller's scope holds the
-    /// memory of the output.
+    /// With a `frame_budget`, the call may wait for a batch, and its return for `call_group`. On success,
+    /// the caller's scope holds the memory of the output, and the result has the time of its arrival.
     pub async fn read_shards<O: ReadOperation>(
         self: &Arc<Self>,
         remote_parts: &RemoteParts,
         node_id: NodeId,
         request: ReadShards<O>,
         frame_budget: Option<FrameBudget>,
-    ) -> Result<TimedOutput<O::Output>, ReadRefusal> {
+        call_group: Option<&CallGroup>,
+    ) -> Result<(TimedOutput<O::Output>, Instant), ReadRefusal> {
         // A hedge, or the failure of another part, cancels this call.
         scopeguard::defer! { self.release_reservation(); }
         let result = self
-            .call_node(remote_parts, node_id, request, frame_budget)
+            .call_node(remote_parts, node_id, request, frame_budget, call_group)
             .await;
         let size = ResultSize::default();
-        if let Ok((output, _)) = &result {
+        if let Ok(((output, _), _)) = &result {
             O::measure_output(output, &size)?;
         }
         let output_bytes = size.get_memory_bytes();
@@ -199,7 +207,8 @@ impl RemotePart {
         node_id: NodeId,
         request: ReadShards<O>,
         frame_budget: Option<FrameBudget>,
-    ) -> Result<TimedOutput<O::Output>, ReadRefusal> {
+        call_group: Option<&CallGroup>,
+    ) -> Result<(TimedOutput<O::Output>, Instant), ReadRefusal> {
         let RemoteParts {
             transport,
             next_part_id,
@@ -208,33 +217,34 @@ impl RemotePart {
         let part_id = next_part_id.fetch_add(1, Relaxed);
         parts.lock().insert(part_id, self.clone());
         scopeguard::defer! { parts.lock().remove(&part_id); }
-        let response = if self
+        let (response, arrival_time) = if self
             .scope
             .as_ref()
             .is_some_and(|scope| scope.is_expensive())
         {
             let _frame = reserve_temporary_memory(measure_encoding(&request)?).await?;
-            transport
-                .call(node_id, &ReadPart::<O, true>::new(part_id, request))
-                .await
+            let part = ReadPart::<O, true>::new(part_id, request);
+            (transport.call(node_id, &part).await?, Instant::now())
         } else {
             let part = ReadPart::<O, false>::new(part_id, request);
             match frame_budget {
-                Some(budget) => transport.call_in_batch(node_id, &part, budget).await,
-                None => transport.call(node_id, &part).await,
+                Some(budget) => {
+                    (transport.call_in_batch(node_id, &part, budget, call_group)).await?
+                }
+                None => (transport.call(node_id, &part).await?, Instant::now()),
             }
         };
-        let (output, barrier_duration) = match response? {
+        let (output, barrier_duration) = match response {
             PartResponse::Output(output) => (output, Duration::ZERO),
             PartResponse::Refusal(refusal) => return Err(refusal),
             PartResponse::TimedOutput(output) => output,
         };
         if let Some(output) = output {
-            return Ok((output, barrier_duration));
+            return Ok(((output, barrier_duration), arrival_time));
         }
         let encoded_output = std::mem::take(&mut *self.encoded_output.lock());
         let output = postcard::from_bytes(&encoded_output).map_err(RpcError::from)?;
-        Ok((output, barrier_duration))
+        Ok(((output, barrier_duration), arrival_time))
     }
 
     async fn apply_update(&self, update: PartUpdate) -> Result<()> {

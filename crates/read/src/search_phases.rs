@@ -7,11 +7,12 @@ use liveshard_model::{Error, NodeId, Result, limits::ResultSize};
 use liveshard_query::{GroupedViews, PageMerge, PageOutput, PageRequest, ViewOrigin, serve_page};
 use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::{Runtime, Stage};
+use liveshard_transport::CallGroup;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     batch_tasks::run_in_tasks,
-    fan_out::{read_all_shards, read_shards},
+    fan_out::{read_all_shards, read_shards_in_group},
     operations::ReadOperation,
     shard_reader::ShardReader,
 };
@@ -81,12 +82,14 @@ pub(crate) async fn search_in_phases(
                 .pass_failpoint("node.rescore_candidates")
                 .await;
         }
+        let call_group = &CallGroup::default();
         let reads = reads.into_iter().map(async |(page_indexes, operation)| {
             let origin = operation.scanned_origin.clone();
             let outputs = match &origin {
                 Some(origin) => {
                     let shard_ids = Vec::from_iter(origin.shards.iter().map(|view| view.shard_id));
-                    read_shards(reader, resolved, &shard_ids, operation).await?
+                    read_shards_in_group(reader, resolved, &shard_ids, operation, call_group)
+                        .await?
                 }
                 None => read_all_shards(reader, resolved, operation).await?,
             };

@@ -94,6 +94,7 @@ impl StageTimings {
             stage,
             scope: RequestScope::find_current(),
             start_time: Instant::now(),
+            end_time: None,
         }
     }
 }
@@ -106,11 +107,19 @@ pub struct StageTimer<'a> {
     /// A cancelled timer is dropped outside of its scope.
     scope: Option<Arc<RequestScope>>,
     start_time: Instant,
+    end_time: Option<Instant>,
+}
+
+impl StageTimer<'_> {
+    /// Records a stage that has ended at `end_time`, which is in the past.
+    pub fn stop_at(mut self, end_time: Instant) {
+        self.end_time = Some(end_time);
+    }
 }
 
 impl Drop for StageTimer<'_> {
     fn drop(&mut self) {
-        let duration = self.start_time.elapsed();
+        let duration = self.end_time.unwrap_or_else(Instant::now) - self.start_time;
         self.timings.record_duration(self.stage, duration);
         if let Some(scope) = &self.scope {
             let duration_us = duration.as_micros().try_into().unwrap_or(u32::MAX);

@@ -8,6 +8,7 @@
 
 mod batch_execution;
 mod batch_queue;
+mod call_group;
 mod frame;
 mod handlers;
 mod handshake;
@@ -32,6 +33,7 @@ mod streams;
 mod transport;
 
 pub use batch_queue::FrameBudget;
+pub use call_group::CallGroup;
 pub use handshake::{OutdatedPeerError, parse_traffic_class};
 pub use heartbeat::{DiskStall, Gauges, HEARTBEAT_INTERVAL};
 pub use lineage::Lineage;

@@ -1,17 +1,21 @@
 //! The calling side of one connection.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::poll_fn, io, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::NodeId;
 use liveshard_runtime::Connection;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::sync::oneshot;
+use tokio::{
+    sync::oneshot::{self, error::TryRecvError},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Message, Rpc, RpcError, TrafficClass,
+    CallGroup, Message, Rpc, RpcError, TrafficClass,
+    call_group::GroupMember,
     frame::{BatchedRequest, FrameReader, Header, decode_body, encode_frame, encode_message},
     handlers::Handlers,
     protocol::compute_method_id,
@@ -37,8 +41,27 @@ pub(crate) struct OutboundConnection {
 
 struct Caller {
     /// `None` once the call has failed. Its `PendingCall` then cancels the handler.
-    response_sender: Option<oneshot::Sender<Result<Bytes, RpcError>>>,
+    response_sender: Option<ResponseSender>,
     waits_for_suspect_peer: bool,
+}
+
+/// The body of a response, and the time of its arrival.
+type Response = Result<(Bytes, Instant), RpcError>;
+
+struct ResponseSender {
+    channel: oneshot::Sender<Response>,
+    /// Declared after `channel`, so that the call has failed when this wakes its caller.
+    group_member: Option<GroupMember>,
+    is_failure: fn(&[u8]) -> bool,
+}
+
+impl ResponseSender {
+    fn send_response(mut self, body: Result<Bytes, RpcError>) {
+        if let Some(member) = &mut self.group_member {
+            member.has_succeeded = body.as_ref().is_ok_and(|body| !(self.is_failure)(body));
+        }
+        let _ = self.channel.send(body.map(|body| (body, Instant::now())));
+    }
 }
 
 #[derive(Default)]
@@ -94,11 +117,14 @@ impl OutboundConnection {
         Ok(())
     }
 
-    fn register_call<R: Rpc>(&self) -> Result<PendingCall<'_>, RpcError> {
+    fn register_call<'a, R: Rpc>(
+        &'a self,
+        group: Option<&'a CallGroup>,
+    ) -> Result<PendingCall<'a>, RpcError> {
         if self.sender.is_full() {
             return Err(RpcError::Overloaded);
         }
-        let (response_sender, response) = oneshot::channel();
+        let (channel, response) = oneshot::channel();
         let mut calls = self.calls.lock();
         if calls.is_closed {
             return Err(RpcError::Unreachable);
@@ -106,7 +132,11 @@ impl OutboundConnection {
         calls.last_call_id += 1;
         let call_id = calls.last_call_id;
         let caller = Caller {
-            response_sender: Some(response_sender),
+            response_sender: Some(ResponseSender {
+                channel,
+                group_member: group.map(CallGroup::add_call),
+                is_failure: R::is_failure,
+            }),
             waits_for_suspect_peer: R::WAITS_FOR_SUSPECT_PEER,
         };
         calls.pending.insert(call_id, caller);
@@ -114,6 +144,7 @@ impl OutboundConnection {
             connection: self,
             call_id,
             response,
+            group,
         })
     }
 
@@ -122,7 +153,17 @@ impl OutboundConnection {
         request: &R,
         uses_streams: bool,
     ) -> Result<R::Response, RpcError> {
-        let call = self.register_call::<R>()?;
+        let call = self.start_call(request, uses_streams, None)?;
+        Ok(call.receive_response().await?.0)
+    }
+
+    pub(crate) fn start_call<'a, R: Rpc>(
+        &'a self,
+        request: &R,
+        uses_streams: bool,
+        group: Option<&'a CallGroup>,
+    ) -> Result<PendingCall<'a>, RpcError> {
+        let call = self.register_call::<R>(group)?;
         let (method_id, call_id) = (compute_method_id(R::NAME), call.call_id);
         let frame = encode_frame(&(Header::Request { method_id, call_id }, request))?;
         let is_streamed =
@@ -132,21 +173,22 @@ impl OutboundConnection {
             is_streamed.then_some(StreamId::Requests { size_class }),
             frame,
         );
-        call.receive_response().await
+        Ok(call)
     }
 
-    /// Like `call`, but the request waits for `send_queued_calls`, which `schedule_flush` arranges.
-    pub(crate) async fn call_in_batch<R: Rpc>(
-        &self,
+    /// Like `start_call`, but the request waits for `send_queued_calls`, which `schedule_flush` arranges.
+    pub(crate) fn queue_call<'a, R: Rpc>(
+        &'a self,
         request: &R,
+        group: Option<&'a CallGroup>,
         schedule_flush: impl FnOnce(),
-    ) -> Result<R::Response, RpcError> {
+    ) -> Result<PendingCall<'a>, RpcError> {
         let frame = encode_frame(request)?;
         if frame.len() > MAX_BATCHED_REQUEST_BYTES {
             drop(frame);
-            return self.call(request, false).await;
+            return self.start_call(request, false, group);
         }
-        let call = self.register_call::<R>()?;
+        let call = self.register_call::<R>(group)?;
         let request = BatchedRequest {
             method_id: compute_method_id(R::NAME),
             call_id: call.call_id,
@@ -160,7 +202,7 @@ impl OutboundConnection {
         if !is_flush_scheduled {
             schedule_flush();
         }
-        call.receive_response().await
+        Ok(call)
     }
 
     pub(crate) fn send_queued_calls(&self, max_response_delay: Duration) {
@@ -208,7 +250,7 @@ impl OutboundConnection {
                 (Header::Response { call_id, status }, body) => {
                     let caller = self.calls.lock().pending.remove(&call_id);
                     if let Some(sender) = caller.and_then(|caller| caller.response_sender) {
-                        let _ = sender.send(status.map(|()| body));
+                        sender.send_response(status.map(|()| body));
                     }
                 }
                 (Header::Message { method_id }, body) => {
@@ -242,16 +284,33 @@ impl OutboundConnection {
 }
 
 /// Cancels the peer's handler if the caller stops waiting.
-struct PendingCall<'a> {
+pub(crate) struct PendingCall<'a> {
     connection: &'a OutboundConnection,
     call_id: u64,
-    response: oneshot::Receiver<Result<Bytes, RpcError>>,
+    response: oneshot::Receiver<Response>,
+    group: Option<&'a CallGroup>,
 }
 
 impl PendingCall<'_> {
-    async fn receive_response<T: DeserializeOwned>(mut self) -> Result<T, RpcError> {
-        let response = (&mut self.response).await;
-        decode_body(&response.map_err(|_| RpcError::Disconnected)??)
+    /// Also returns when the response arrived.
+    pub(crate) async fn receive_response<T: DeserializeOwned>(
+        mut self,
+    ) -> Result<(T, Instant), RpcError> {
+        let response = match self.group {
+            None => (&mut self.response).await.ok(),
+            Some(group) => {
+                poll_fn(|context| {
+                    group.register_waker(context.waker());
+                    match self.response.try_recv() {
+                        Err(TryRecvError::Empty) => Poll::Pending,
+                        result => Poll::Ready(result.ok()),
+                    }
+                })
+                .await
+            }
+        };
+        let (body, arrival_time) = response.ok_or(RpcError::Disconnected)??;
+        Ok((decode_body(&body)?, arrival_time))
     }
 }
 

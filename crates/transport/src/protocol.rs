@@ -67,6 +67,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether a pending call continues when its peer becomes suspect. Otherwise it fails.
     const WAITS_FOR_SUSPECT_PEER: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Whether the encoded `Response` reports a failure, which must not wait for its [`crate::CallGroup`].
+    fn is_failure(_encoded_response: &[u8]) -> bool {
+        false
+    }
 }
 
 /// A one-way message. Messages of one class arrive in order while their connection lasts. They can

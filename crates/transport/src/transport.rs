@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
 
 use crate::{
-    Backlog, DiskStall, FrameBudget, Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
+    Backlog, CallGroup, DiskStall, FrameBudget, Gauges, Message, PeerStatus, Rpc, RpcError,
+    TrafficClass,
     batch_queue::FlushScheduler,
     frame::{
         FrameReader, Header, decode_body, decode_response, encode_frame, encode_message,
@@ -334,22 +335,26 @@ impl Transport {
 
     /// Like `call`. While this node exceeds `budget`, a call of `TrafficClass::Query` waits up to one
     /// flush interval, and then shares a frame and a task with the others for the peer `node_id`.
+    /// Also returns when the response arrived, because its `group` can delay the return.
     pub async fn call_in_batch<R: Rpc>(
         &self,
         node_id: NodeId,
         request: &R,
         budget: FrameBudget,
-    ) -> Result<R::Response, RpcError> {
+        group: Option<&CallGroup>,
+    ) -> Result<(R::Response, Instant), RpcError> {
         let (runtime, scheduler) = (&self.0.runtime, &self.0.flush_scheduler);
         let connection = self.get_connection(node_id, R::CLASS, R::WAITS_FOR_SUSPECT_PEER)?;
-        if R::CLASS != TrafficClass::Query
+        let call = if R::CLASS != TrafficClass::Query
             || runtime.get_cluster_version() < ClusterVersion::V4
             || scheduler.try_charge_frame(budget)
         {
-            return connection.call(request, false).await;
-        }
-        let schedule_flush = || scheduler.schedule_flush(runtime, connection.clone(), budget);
-        connection.call_in_batch(request, schedule_flush).await
+            connection.start_call(request, false, group)?
+        } else {
+            let schedule_flush = || scheduler.schedule_flush(runtime, connection.clone(), budget);
+            connection.queue_call(request, group, schedule_flush)?
+        };
+        call.receive_response().await
     }
 
     /// Returns the response of the peer `node_id` to a heartbeat that is sent after this call.

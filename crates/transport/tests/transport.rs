@@ -1,13 +1,13 @@
 //! Calls, messages and failure detection between two simulated nodes.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_runtime::MemoryConsumer;
 use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
 use liveshard_transport::{
-    FrameBudget, Message, Rpc, RpcError, TrafficClass, Transport, parse_traffic_class,
+    CallGroup, FrameBudget, Message, Rpc, RpcError, TrafficClass, Transport, parse_traffic_class,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -364,8 +364,10 @@ const BURST_CALL_COUNT: usize = 9;
 /// Returns the latency of a call whose handler sleeps for `duration`.
 async fn call_in_batch(caller: &Endpoint, duration: Duration) -> Duration {
     let (start_time, request) = (Instant::now(), Sleep(duration));
-    let call = caller.transport.call_in_batch(CALLEE_ID, &request, BUDGET);
-    assert_eq!(call.await, Ok(CALLER_ID));
+    let call = caller
+        .transport
+        .call_in_batch(CALLEE_ID, &request, BUDGET, None);
+    assert_eq!(call.await.unwrap().0, CALLER_ID);
     start_time.elapsed()
 }
 
@@ -417,6 +419,77 @@ fn responses_of_a_batch_wait_for_blocked_calls_only_briefly() {
     }
 }
 
+/// The handler sleeps for `seconds`, and responds with `has_failed`.
+#[derive(Serialize, Deserialize)]
+struct Attempt {
+    seconds: u32,
+    has_failed: bool,
+}
+
+impl Rpc for Attempt {
+    const NAME: &'static str = "test.attempt";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = bool;
+
+    fn is_failure(encoded_response: &[u8]) -> bool {
+        encoded_response == [1]
+    }
+}
+
+#[test]
+fn group_wakes_its_caller_only_for_a_failure_and_for_the_last_response() {
+    for (failing_call, defers_wakeups, expected_poll_times) in [
+        (None, true, vec![0, 4]),
+        (Some(2), true, vec![0, 2, 4]),
+        (None, false, vec![0, 1, 2, 3, 4]),
+    ] {
+        run_with_endpoints(async |_, caller, callee| {
+            (callee.transport).register_handler(async |_, attempt: Attempt| {
+                sleep(attempt.seconds * ONE_SECOND).await;
+                attempt.has_failed
+            });
+            let (group, start_time) = (CallGroup::default(), Instant::now());
+            if !defers_wakeups {
+                group.stop_deferring_wakeups();
+            }
+            let mut calls = pin!(join_all((1..=4).map(async |seconds| {
+                let has_failed = failing_call == Some(seconds);
+                let request = Attempt {
+                    seconds,
+                    has_failed,
+                };
+                let call =
+                    (caller.transport).call_in_batch(CALLEE_ID, &request, BUDGET, Some(&group));
+                (call.await.unwrap().1 - start_time).as_secs()
+            })));
+            let mut poll_times = Vec::new();
+            let arrival_times = poll_fn(|context| {
+                poll_times.push(start_time.elapsed().as_secs());
+                calls.poll_unpin(context)
+            });
+            assert_eq!(arrival_times.await, [1, 2, 3, 4]);
+            assert_eq!(poll_times, expected_poll_times);
+        });
+    }
+}
+
+#[test]
+fn disconnected_call_does_not_wait_for_its_group() {
+    run_with_endpoints(async |simulation, caller, callee| {
+        let other_caller = start_endpoint(simulation.add_node("c"), NodeId(3)).await;
+        let (group, request) = (CallGroup::default(), Sleep(100 * ONE_SECOND));
+        let [mut call, mut other_call] = [&caller, &other_caller].map(|endpoint| {
+            Box::pin((endpoint.transport).call_in_batch(CALLEE_ID, &request, BUDGET, Some(&group)))
+        });
+        let calls = futures::future::select(&mut call, &mut other_call);
+        assert!(timeout(ONE_SECOND, calls).await.is_err());
+        let start_time = Instant::now();
+        (simulation.get_network()).reset_connections(&caller.node, &callee.node);
+        assert_eq!(call.await, Err(RpcError::Disconnected));
+        assert!(start_time.elapsed() < ONE_SECOND);
+    });
+}
+
 /// The handler occupies its thread for a millisecond, and then never finishes.
 #[derive(Serialize, Deserialize)]
 struct Compute;
@@ -435,8 +508,11 @@ fn slow_calls_leave_their_batch() {
             std::future::pending().await
         });
         exhaust_budget(&caller).await;
-        let slow_calls =
-            (0..9).map(|_| caller.transport.call_in_batch(CALLEE_ID, &Compute, BUDGET));
+        let slow_calls = (0..9).map(|_| {
+            caller
+                .transport
+                .call_in_batch(CALLEE_ID, &Compute, BUDGET, None)
+        });
         tokio::select! {
             biased;
             _ = join_all(slow_calls) => unreachable!("the handlers do not finish"),
@@ -469,7 +545,9 @@ fn batch_is_split_only_after_half_of_a_flush_interval() {
             exhaust_budget(&caller).await;
             let request = Scan(Duration::from_millis(duration_ms));
             let calls = (0..9).map(async |_| {
-                let call = caller.transport.call_in_batch(CALLEE_ID, &request, BUDGET);
+                let call = caller
+                    .transport
+                    .call_in_batch(CALLEE_ID, &request, BUDGET, None);
                 call.await.unwrap();
                 Instant::now()
             });
@@ -502,8 +580,11 @@ fn closed_connection_fails_and_aborts_the_calls_of_a_batch() {
     run_with_endpoints(async |simulation, caller, callee| {
         exhaust_budget(&caller).await;
         let request = Sleep(100 * ONE_SECOND);
-        let mut calls =
-            join_all((0..3).map(|_| caller.transport.call_in_batch(CALLEE_ID, &request, BUDGET)));
+        let mut calls = join_all((0..3).map(|_| {
+            caller
+                .transport
+                .call_in_batch(CALLEE_ID, &request, BUDGET, None)
+        }));
         assert!(timeout(ONE_SECOND, &mut calls).await.is_err());
         (simulation.get_network()).reset_connections(&caller.node, &callee.node);
         assert_eq!(calls.await, vec![Err(RpcError::Disconnected); 3]);

@@ -1,8 +1,8 @@
 //! Wide searches whose parts share frames.
 
-use std::time::Duration;
+use std::{future::poll_fn, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use liveshard_fault_tests::{
     Host, RECOVERY_TIMEOUT, TestCluster, Workload, create_collection_request,
 };
@@ -213,5 +213,40 @@ fn searches_are_complete_and_linearizable_without_frames_at_cluster_version_3() 
     run_simulation(1, async |simulation| {
         let (workload, hosts) = start_loaded_cluster(&simulation, ClusterVersion::V3).await;
         run_clients(&workload, &hosts[..1]).await;
+    });
+}
+
+#[test]
+fn wide_search_is_polled_once_per_round_and_not_per_response() {
+    const SHARD_COUNT: usize = 16;
+    const SEARCH_COUNT: usize = 100;
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, SHARD_COUNT).await;
+        let workload =
+            Workload::create_collection(&cluster, "products", SHARD_COUNT as u32, 1).await;
+        workload.load_static_points(4_000).await;
+        let has_codebook = || !cluster.get_collection("products").codebooks.is_empty();
+        wait_until(RECOVERY_TIMEOUT, has_codebook).await;
+        sleep(Duration::from_secs(20)).await;
+
+        simulation.get_network().set_latency_ms(5..=15);
+        let host = &cluster.list_hosts()[0];
+        let mut poll_counts = Vec::new();
+        for _ in 0..SEARCH_COUNT {
+            let queries = vec![workload.create_query(10)];
+            let search = host.run_request(async |node| {
+                let (mut search, mut poll_count) = (node.query_points("products", queries), 0);
+                let hits = poll_fn(|context| {
+                    poll_count += 1;
+                    search.poll_unpin(context)
+                });
+                assert_eq!(hits.await?[0].len(), 10);
+                Ok(poll_count)
+            });
+            poll_counts.push(search.await.unwrap());
+            sleep(Duration::from_millis(100)).await;
+        }
+        poll_counts.sort_unstable();
+        assert!(poll_counts[SEARCH_COUNT / 2] <= 4, "{poll_counts:?}");
     });
 }

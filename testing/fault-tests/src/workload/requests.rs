@@ -168,7 +168,7 @@ impl Workload {
     }
 
     /// The target is the last vector of a random mutable key, so that results include such keys.
-    fn create_query(&self, limit: usize) -> QueryRequest {
+    pub fn create_query(&self, limit: usize) -> QueryRequest {
         let key = self.choose_key();
         let target = QueryTarget::from_vector(create_vector(key, self.get_last_upsert_id(key)));
         QueryRequest {
