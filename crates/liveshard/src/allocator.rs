@@ -1,12 +1,61 @@
 //! The process's memory allocator. `journal/decisions/memory.md` compares the alternatives.
 
 use std::{
+    alloc::{GlobalAlloc, Layout},
     ffi::{CStr, c_char},
     ptr::null_mut,
 };
 
+use tikv_jemallocator::Jemalloc;
+
+/// A larger block may be resized in place. This size includes the buffer of a TLS record.
+const MAX_COPIED_BYTES: usize = 20 << 10;
+
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// jemalloc, without its `realloc` for small blocks. That function looks up the old size, which takes
+/// two cache misses. See `journal/decisions/search-overhead.md`.
+struct Allocator;
+
+// SAFETY: every block comes from `Jemalloc`, and returns to it with the layout of its allocation.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's contract is that of `Jemalloc`.
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's contract is that of `Jemalloc`.
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller's contract is that of `Jemalloc`.
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller guarantees that `block` has `layout`, and that `new_size` is valid for its
+        // alignment. The copy is within two distinct blocks, and a failure leaves `block` allocated.
+        unsafe {
+            if layout.size().max(new_size) > MAX_COPIED_BYTES {
+                return Jemalloc.realloc(block, layout, new_size);
+            }
+            let new_block =
+                Jemalloc.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            if !new_block.is_null() {
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                Jemalloc.dealloc(block, layout);
+            }
+            new_block
+        }
+    }
+}
 
 /// jemalloc reads this symbol before the first allocation.
 ///
@@ -36,6 +85,23 @@ pub fn purge_arenas() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn resized_block_keeps_its_content_and_alignment() {
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        #[repr(align(256))]
+        struct Element(usize);
+
+        let max_count = 2 * MAX_COPIED_BYTES / size_of::<Element>();
+        let mut elements = Vec::new();
+        for count in (1..=max_count).chain((1..max_count).rev()) {
+            elements.reserve_exact(count.saturating_sub(elements.len()));
+            elements.resize(count, Element(count - 1));
+            elements.shrink_to_fit();
+            assert!(elements.as_ptr().is_aligned());
+            assert_eq!(elements, Vec::from_iter((0..count).map(Element)));
+        }
+    }
 
     #[test]
     fn jemalloc_accepts_the_oversize_threshold() {
