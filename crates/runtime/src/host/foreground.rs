@@ -36,6 +36,10 @@ const DRIVER_POLL_INTERVAL: Duration = Duration::from_micros(500);
 /// shortest interval between two system calls that postpone it.
 const MIN_WATCHDOG_DELAY: Duration = Duration::from_millis(2);
 const MAX_WATCHDOG_DELAY: Duration = Duration::from_millis(3);
+/// An executor that becomes idle at a shorter mean interval leaves the watchdog armed, since it rarely
+/// stays idle until the expiry. That saves two system calls per wakeup.
+const MIN_DISARMING_INTERVAL: Duration = Duration::from_micros(500);
+const IDLE_WINDOW_COUNT: u32 = 8;
 
 static SERVER_EXECUTOR: OnceLock<&ForegroundExecutor> = OnceLock::new();
 
@@ -68,6 +72,30 @@ struct State {
     busy_time: Duration,
     /// Set whenever a task runs.
     watchdog_deadline: Option<Instant>,
+    idle_history: IdleHistory,
+}
+
+/// When the executor has last become idle, and the mean interval at which it does.
+struct IdleHistory {
+    last_time: Instant,
+    mean_interval: Duration,
+}
+
+impl IdleHistory {
+    fn new(now: Instant) -> Self {
+        Self {
+            last_time: now,
+            mean_interval: MAX_WATCHDOG_DELAY,
+        }
+    }
+
+    /// Returns whether to disarm the watchdog.
+    fn record_idle_start(&mut self, now: Instant) -> bool {
+        let interval = now - std::mem::replace(&mut self.last_time, now);
+        self.mean_interval =
+            (self.mean_interval * (IDLE_WINDOW_COUNT - 1) + interval) / IDLE_WINDOW_COUNT;
+        self.mean_interval >= MIN_DISARMING_INTERVAL
+    }
 }
 
 impl State {
@@ -114,6 +142,7 @@ impl ForegroundExecutor {
                 running_task_count: 0,
                 busy_time: Duration::ZERO,
                 watchdog_deadline: None,
+                idle_history: IdleHistory::new(Instant::now()),
             }),
         }));
         for _ in 0..thread_count {
@@ -195,7 +224,7 @@ impl ForegroundExecutor {
             }
             now = match state.ready_tasks.pop_task() {
                 Some((task, class)) => self.run_task(&mut state, task, class, now),
-                None => self.wait_for_tasks(&mut state),
+                None => self.wait_for_tasks(&mut state, now),
             };
         }
     }
@@ -231,8 +260,11 @@ impl ForegroundExecutor {
         end_time
     }
 
-    fn wait_for_tasks(&self, state: &mut MutexGuard<State>) -> Instant {
-        if state.running_task_count == 0 && state.watchdog_deadline.is_some() {
+    fn wait_for_tasks(&self, state: &mut MutexGuard<State>, now: Instant) -> Instant {
+        if state.running_task_count == 0
+            && state.watchdog_deadline.is_some()
+            && state.idle_history.record_idle_start(now)
+        {
             self.set_watchdog(state, None);
         }
         if !state.is_driver_taken {

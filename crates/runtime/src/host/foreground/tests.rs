@@ -165,3 +165,18 @@ fn pending_task_is_dropped_only_with_its_handle() {
         Err(oneshot::error::TryRecvError::Empty)
     );
 }
+
+#[test]
+fn watchdog_stays_armed_only_while_wakeups_are_frequent() {
+    // The intervals between wakeups in µs, which repeat, and how many of 100 wakeups disarm the watchdog.
+    for (intervals_us, expected_count) in [([200, 400], 0), ([100, 10_000], 100)] {
+        let mut now = Instant::now();
+        let mut history = IdleHistory::new(now);
+        let decisions = intervals_us.into_iter().cycle().map(|interval_us| {
+            now += Duration::from_micros(interval_us);
+            history.record_idle_start(now)
+        });
+        let disarm_count: usize = decisions.skip(100).take(100).map(usize::from).sum();
+        assert_eq!(disarm_count, expected_count, "{intervals_us:?}");
+    }
+}
