@@ -50,11 +50,12 @@ pub(crate) enum Header {
     },
 }
 
+/// The receiver borrows the body from the frame, as `&[u8]`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct BatchedRequest {
+pub(crate) struct BatchedRequest<Body = Bytes> {
     pub method_id: u32,
     pub call_id: u64,
-    pub body: Bytes,
+    pub body: Body,
 }
 
 /// Serializes `content` behind its length.

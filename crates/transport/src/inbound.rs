@@ -11,7 +11,7 @@ use tokio::{
 
 use crate::{
     TrafficClass,
-    frame::{FrameReader, Header, decode_body, encode_error_response},
+    frame::{FrameReader, Header, encode_error_response},
     handlers::JoinHandlers,
     handshake::{
         HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_hello, has_diverged_lineage,
@@ -235,7 +235,7 @@ async fn dispatch_frames(
                 calls.start_call(class.get_executor(), method_id, call_id, &body)
             }
             Header::Batch { max_response_delay } => {
-                let requests = decode_body(&body).map_err(io::Error::other)?;
+                let requests = postcard::from_bytes(&body).map_err(io::Error::other)?;
                 calls.start_batch(requests, max_response_delay)
             }
             Header::Cancel { call_id } => calls.cancel_call(call_id),

@@ -88,10 +88,14 @@ impl<'a> RunningCalls<'a> {
     }
 
     /// Calls all handlers before it polls the future of any, so that they can share work.
-    pub(crate) fn start_batch(&self, requests: Vec<BatchedRequest>, max_response_delay: Duration) {
+    pub(crate) fn start_batch(
+        &self,
+        requests: Vec<BatchedRequest<&[u8]>>,
+        max_response_delay: Duration,
+    ) {
         let calls = requests.into_iter().filter_map(|request| {
             let call_id = request.call_id;
-            let response = self.call_handler(request.method_id, call_id, &request.body)?;
+            let response = self.call_handler(request.method_id, call_id, request.body)?;
             let (_sender, cancellation) = oneshot::channel();
             (self.handles.lock()).insert(call_id, CallHandle::Batched { _sender });
             let weak_handles = Arc::downgrade(&self.handles);
