@@ -79,7 +79,7 @@ pub struct Options {
     /// List counts of a probe budget, of which only the first round runs. With 0, there is no budget.
     #[arg(long, default_value = "800", value_delimiter = ',')]
     budgets: Vec<u32>,
-    /// Timed passes over the queries. Each prints one row.
+    /// Timed passes over the queries. Each prints one row per filter.
     #[arg(long, default_value_t = 3)]
     repetitions: usize,
 }
@@ -252,21 +252,23 @@ async fn main() -> Result<()> {
         "first shard: {segment_count} segments, {file_bytes} bytes of files, a manifest of {manifest_bytes}"
     );
 
-    println!("filter,budget,recall_at_1,candidates,mean_us,p50_us,p99_us");
-    for name in &options.filters {
+    println!("filter,budget,recall_at_1,candidates,candidate_checksum,mean_us,p50_us,p99_us");
+    let filter_indexes = Vec::from_iter(options.filters.iter().map(|name| {
         let filter_index = FILTER_NAMES.iter().position(|other| other == name);
-        let filter_index = filter_index.expect("the parser accepts only these names");
-        for &budget in &options.budgets {
-            for _ in 0..options.repetitions {
-                let figures = measure_searches(
-                    &runtime,
-                    &mut shards,
-                    &queries,
-                    &options,
-                    filter_index,
-                    budget,
-                );
-                println!("{name},{budget},{}", figures.await?);
+        filter_index.expect("the parser accepts only these names")
+    }));
+    for &budget in &options.budgets {
+        for _ in 0..options.repetitions {
+            let figures = measure_searches(
+                &runtime,
+                &mut shards,
+                &queries,
+                &options,
+                &filter_indexes,
+                budget,
+            );
+            for (name, figures) in options.filters.iter().zip(figures.await?) {
+                println!("{name},{budget},{}", figures.format_columns());
             }
         }
     }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use itertools::iproduct;
 use liveshard_index::SearchScope;
 use liveshard_model::{NodeId, ProbeBudget, ProbeRound, Projection, SearchEffort};
 use liveshard_query::{
@@ -29,19 +30,50 @@ pub struct Query<'a> {
     pub neighbors: Neighbors,
 }
 
-/// Returns the last columns of a row of the output. The times are those of the whole process, so they
-/// include the background work that overlaps with a search.
+/// The results of all queries with one filter.
+#[derive(Default)]
+pub struct Figures {
+    times: Vec<Duration>,
+    found_count: usize,
+    candidate_count: usize,
+    /// Equal for two builds that return the same candidates.
+    candidate_checksum: usize,
+}
+
+impl Figures {
+    /// Returns the last columns of a row of the output.
+    pub fn format_columns(mut self) -> String {
+        let times = &mut self.times;
+        times.sort();
+        format!(
+            "{:.3},{},{},{},{},{}",
+            self.found_count as f32 / times.len() as f32,
+            self.candidate_count / times.len(),
+            self.candidate_checksum,
+            times.iter().sum::<Duration>().as_micros() as usize / times.len(),
+            times[times.len() / 2].as_micros(),
+            times[times.len() * 99 / 100].as_micros(),
+        )
+    }
+}
+
+/// Runs each query with each of `filter_indexes`, which alternate. The times are those of the whole
+/// process, so they include the background work that overlaps with a search.
 pub async fn measure_searches(
     runtime: &Runtime,
     shards: &mut [Shard],
     queries: &[Query<'_>],
     options: &Options,
-    filter_index: usize,
+    filter_indexes: &[usize],
     list_count: u32,
-) -> Result<String> {
+) -> Result<Vec<Figures>> {
     let (start_time, mut write_count) = (Instant::now(), 0);
-    let (mut times, mut found_count, mut candidate_count) = (Vec::new(), 0, 0);
-    for (query_index, query) in queries.iter().enumerate() {
+    let mut all_figures = Vec::from_iter(filter_indexes.iter().map(|_| Figures::default()));
+    for (step, position) in iproduct!(0..queries.len(), 0..filter_indexes.len()) {
+        // Consecutive searches have different queries, so they share no cached list.
+        let query_index = (step + position * queries.len() / filter_indexes.len()) % queries.len();
+        let (query, filter_index) = (&queries[query_index], filter_indexes[position]);
+        let figures = &mut all_figures[position];
         let write_rate = options.write_rate / options.shard_count as f64 * shards.len() as f64;
         while (write_count as f64) < start_time.elapsed().as_secs_f64() * write_rate {
             shards[write_count % shards.len()].change_points(1).await?;
@@ -89,7 +121,7 @@ pub async fn measure_searches(
 
         let start_cpu_time = get_process_time();
         let output = serve_page(runtime, &views, None, &request).await?;
-        times.push(get_process_time() - start_cpu_time);
+        figures.times.push(get_process_time() - start_cpu_time);
 
         let ids = list_candidate_ids(&output)?;
         for &id in &ids {
@@ -100,18 +132,11 @@ pub async fn measure_searches(
                 "point {id} fails the filter of query {query_index}"
             );
         }
-        candidate_count += ids.len();
-        found_count += usize::from(ids.contains(&query.neighbors[filter_index].1));
+        figures.candidate_count += ids.len();
+        figures.candidate_checksum += ids.iter().sum::<usize>();
+        figures.found_count += usize::from(ids.contains(&query.neighbors[filter_index].1));
     }
-    times.sort();
-    Ok(format!(
-        "{:.3},{},{},{},{}",
-        found_count as f32 / times.len() as f32,
-        candidate_count / times.len(),
-        times.iter().sum::<Duration>().as_micros() as usize / times.len(),
-        times[times.len() / 2].as_micros(),
-        times[times.len() * 99 / 100].as_micros(),
-    ))
+    Ok(all_figures)
 }
 
 fn list_candidate_ids(output: &PageOutput) -> Result<Vec<usize>> {
