@@ -137,6 +137,15 @@ impl<'a> Sections<'a> {
         (word.bits >> (list % 32) & 1 == 1, run_index as usize)
     }
 
+    /// The first result of `find_run`, with fewer instructions.
+    #[inline(always)]
+    pub fn has_run(&self, list: ListId) -> bool {
+        match self.list_words.get(list as usize / 32) {
+            Some(word) => word.bits >> (list % 32) & 1 == 1,
+            None => self.find_run(list).0,
+        }
+    }
+
     /// Prefetches what a search reads to find the runs of `lists`.
     #[inline]
     pub fn prefetch_lists(&self, lists: &[ListId]) {

@@ -19,7 +19,7 @@ use liveshard_rows::{Row, RowSet, prefetch_address};
 use crate::FieldIndex;
 use code_set::CodeLine;
 use dictionary::{ABSENT_CODE, KeyDictionary, UNDECIDED_CODE};
-pub use selection::{EntryBlock, EntrySelector, EntryWord};
+pub use selection::{EntryBlock, EntryRun, EntrySelector, EntryWord};
 
 /// A row with more keys is undecided. A field whose rows have more on average gets no column.
 const MAX_PLANE_COUNT: usize = 8;

@@ -30,7 +30,7 @@ mod value_rules;
 pub use bound_filter::{BoundFilter, Estimate, Matches};
 pub use compiled_filter::CompiledFilter;
 pub use entry_columns::{
-    ColumnEncoder, Dictionaries, EntryBlock, EntryColumns, EntrySelector, EntryWord,
+    ColumnEncoder, Dictionaries, EntryBlock, EntryColumns, EntryRun, EntrySelector, EntryWord,
 };
 pub use facets::{KeyCounts, TermCount, extract_facet_values};
 pub use field_index::{FieldIndex, FieldIndexBuilder};

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, cell::OnceCell, collections::BTreeSet};
 
 use liveshard_model::{JsonPath, PointId};
-use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, prefetch_pages, retain_branchless};
+use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, prefetch_ahead, retain_branchless};
 
 use crate::{FieldIndex, field_values::Key, pair_tree::KeyRange};
 
@@ -128,14 +128,16 @@ impl RowTest<'_> {
         let Self::Keys { index, ranges, .. } = self else {
             return retain_branchless(rows, |row| self.matches_row(row));
         };
-        const BATCH_LEN: usize = 256;
-        let (mut cells, mut match_count) = (Vec::with_capacity(BATCH_LEN), 0);
-        let slots = &mut rows[..];
+        const BATCH_LEN: usize = 2048;
+        let (mut cells, mut match_count) = (Vec::with_capacity(BATCH_LEN.min(rows.len())), 0);
+        let (slots, ranges) = (&mut rows[..], &ranges[..]);
         for start in (0..slots.len()).step_by(BATCH_LEN) {
-            let batch = slots[start..].iter().take(BATCH_LEN);
-            cells.extend(batch.map(|&row| (row, index.get_cell(row))));
-            prefetch_pages(cells.iter().map(|&(_, cell)| std::ptr::from_ref(cell)));
-            for (row, cell) in cells.drain(..) {
+            cells.clear();
+            let batch = &slots[start..slots.len().min(start + BATCH_LEN)];
+            cells.extend(batch.iter().map(|&row| index.get_cell(row)));
+            for (position, cell) in cells.iter().enumerate() {
+                prefetch_ahead(&cells, position, |&cell| std::ptr::from_ref(cell));
+                let row = slots[start + position];
                 slots[match_count] = row;
                 match_count += usize::from(has_key_in_ranges(index.decode_cell(row, cell), ranges));
             }

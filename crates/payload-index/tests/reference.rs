@@ -609,14 +609,23 @@ impl Shard {
         ColumnEncoder::new(&self.live_rows, self.indexes.values(), dictionaries)
     }
 
-    /// Returns the indexes of the entries that `retain_matching_entries` keeps.
-    fn select_entries(&self, filter: &BoundFilter, block: EntryBlock) -> Vec<usize> {
-        let create_word = |(rows, word_index): (&[_], _)| {
-            EntryWord::new(u64::MAX >> (64 - rows.len()), 0, word_index, 0)
-        };
-        let mut words = Vec::from_iter(block.rows.chunks(64).zip(0..).map(create_word));
-        EntrySelector::new(&self.live_rows, Some(filter), &[block])
-            .retain_matching_entries(&mut words);
+    /// Returns the indexes of the entries that `EntrySelector` selects, from runs of 1 to 150 entries.
+    fn select_entries(&self, filter: Option<&BoundFilter>, block: EntryBlock) -> Vec<usize> {
+        let (mut runs, mut words, mut start) = (Vec::new(), Vec::new(), 0);
+        for len in [1, 63, 64, 7, 150, 5].into_iter().cycle() {
+            let end = (start + len).min(block.rows.len() as u32);
+            if start == end {
+                break;
+            }
+            runs.push(EntryRun {
+                start,
+                end,
+                block_index: 0,
+                tag: 0,
+            });
+            start = end;
+        }
+        EntrySelector::new(&self.live_rows, filter, &[block]).select_entries(&mut runs, &mut words);
         let mut indexes = Vec::from_iter(words.iter().flat_map(|word| {
             let bits = (0..64).filter(|bit| word.bits >> bit & 1 == 1);
             bits.map(|bit| 64 * word.word_index as usize + bit)
@@ -630,9 +639,13 @@ impl Shard {
         let bound = compiled.bind_to_shard(self);
         let is_match = |row| self.live_rows.contains(row) && bound.is_possible_match(row);
         assert_eq!(
-            self.select_entries(&bound, EntryBlock { rows, columns }),
+            self.select_entries(Some(&bound), EntryBlock { rows, columns }),
             Vec::from_iter((0..rows.len()).filter(|&index| is_match(rows[index]))),
             "{filter:?}"
+        );
+        assert_eq!(
+            self.select_entries(None, EntryBlock { rows, columns }),
+            Vec::from_iter((0..rows.len()).filter(|&index| self.live_rows.contains(rows[index])))
         );
     }
 }
@@ -709,7 +722,7 @@ fn columns_decide_most_rows_of_a_field_with_more_keys_than_codes() {
         };
         let [match_count, decided_count] = [&shard, &empty_shard].map(|state| {
             state
-                .select_entries(&compiled.bind_to_shard(&shard), block)
+                .select_entries(Some(&compiled.bind_to_shard(&shard)), block)
                 .len()
         });
         assert!(

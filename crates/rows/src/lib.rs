@@ -11,11 +11,14 @@ mod vectorization;
 
 pub use bitset::Bitset;
 pub use prefetch::{
-    CACHE_LINE_BYTES, prefetch_address, prefetch_pages, prefetch_reference_count, prefetch_slice,
+    CACHE_LINE_BYTES, PREFETCH_LINE_COUNT, prefetch_address, prefetch_ahead, prefetch_pages,
+    prefetch_reference_count, prefetch_slice,
 };
 pub use row_set::RowSet;
 pub use shared_array::SharedArray;
-pub use vectorization::{extend_in_blocks, retain_branchless, run_vectorized};
+pub use vectorization::{
+    Appender, extend_branchless, extend_in_blocks, retain_branchless, run_vectorized,
+};
 
 /// The number of a point within one replica. Rows are dense, and are reused after deletion.
 pub type Row = u32;

@@ -4,18 +4,34 @@ use std::sync::Arc;
 
 pub const CACHE_LINE_BYTES: usize = 64;
 
-/// Starts loading the cache line at `address`, which need not be valid.
+/// How many cache lines a loop prefetches ahead of its reads. A core drops the prefetches that exceed its
+/// miss buffers, so a longer distance is slower. See `journal/decisions/scan-of-a-part.md`.
+pub const PREFETCH_LINE_COUNT: usize = 48;
+
+/// Starts loading the cache line at `address`, which need not be valid. On x86-64 the target is the L2 cache,
+/// which has more miss buffers than L1.
 #[inline(always)]
 pub fn prefetch_address<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults and has no visible effect.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T1);
     }
     #[cfg(target_arch = "aarch64")]
     // SAFETY: a prefetch never faults and has no visible effect.
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+/// Call it at each `position` of a loop over `items` that reads one cache line at `get_address` of each.
+#[inline(always)]
+pub fn prefetch_ahead<T, U>(items: &[T], position: usize, get_address: impl Fn(&T) -> *const U) {
+    if position == 0 {
+        prefetch_pages(items.iter().take(PREFETCH_LINE_COUNT).map(&get_address));
+    }
+    if let Some(item) = items.get(position + PREFETCH_LINE_COUNT) {
+        prefetch_address(get_address(item));
     }
 }
 

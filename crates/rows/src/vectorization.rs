@@ -1,5 +1,7 @@
 //! Functions for loops that the compiler vectorizes.
 
+use std::mem::MaybeUninit;
+
 /// Compiles `function` for AVX2 and the bit manipulation instructions too, and calls that version
 /// if the CPU has them. It affects only inlined code, so `function` needs `#[inline(always)]`.
 #[inline(always)]
@@ -47,6 +49,55 @@ pub fn extend_in_blocks<T: Copy>(
     unsafe { values.set_len(values.len() + count) };
 }
 
+/// Appends values to a vector without a branch on whether each is appended.
+pub struct Appender<'a, T: Copy> {
+    values: &'a mut Vec<T>,
+    /// The spare capacity of `values`. Invariant: its first `count` slots are initialized.
+    slots: *mut [MaybeUninit<T>],
+    count: usize,
+}
+
+impl<'a, T: Copy> Appender<'a, T> {
+    /// `push_if` may be called up to `max_count` times.
+    #[inline(always)]
+    pub fn new(values: &'a mut Vec<T>, max_count: usize) -> Self {
+        values.reserve(max_count);
+        Self {
+            slots: &raw mut values.spare_capacity_mut()[..max_count],
+            values,
+            count: 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn push_if(&mut self, is_appended: bool, value: T) {
+        // SAFETY: the buffer of `values` is borrowed exclusively, and is not reallocated.
+        let slots = unsafe { &mut *self.slots };
+        slots[self.count].write(value);
+        self.count += usize::from(is_appended);
+    }
+}
+
+impl<T: Copy> Drop for Appender<'_, T> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        // SAFETY: by the invariant of `slots`.
+        unsafe { self.values.set_len(self.values.len() + self.count) };
+    }
+}
+
+/// Appends each value of `items` whose flag is true, without a branch on that flag.
+#[inline(always)]
+pub fn extend_branchless<T: Copy>(
+    values: &mut Vec<T>,
+    items: impl ExactSizeIterator<Item = (T, bool)>,
+) {
+    let mut appender = Appender::new(values, items.len());
+    for (value, is_appended) in items {
+        appender.push_if(is_appended, value);
+    }
+}
+
 /// Like `Vec::retain` without a branch on `is_retained`, so that its cache misses overlap.
 #[inline(always)]
 pub fn retain_branchless<T: Copy>(values: &mut Vec<T>, mut is_retained: impl FnMut(T) -> bool) {
@@ -62,6 +113,16 @@ pub fn retain_branchless<T: Copy>(values: &mut Vec<T>, mut is_retained: impl FnM
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn branchless_extension_appends_exactly_the_flagged_values() {
+        let (mut values, mut expected) = (Vec::new(), Vec::new());
+        for count in 0..40 {
+            extend_branchless(&mut values, (0..count).map(|value| (value, value % 3 == 1)));
+            expected.extend((1..count).step_by(3));
+            assert_eq!(values, expected);
+        }
+    }
 
     #[test]
     fn extension_in_blocks_appends_exactly_the_requested_values() {

@@ -5,12 +5,14 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use bytemuck::Pod;
-use liveshard_rows::{CACHE_LINE_BYTES, extend_in_blocks, prefetch_address, prefetch_pages};
+use liveshard_rows::{
+    CACHE_LINE_BYTES, PREFETCH_LINE_COUNT, extend_in_blocks, prefetch_address, prefetch_pages,
+};
 
 use super::BLOCK_DIMENSION;
 
-/// How far ahead the kernels prefetch. See `journal/decisions/search-cost.md`.
-const PREFETCH_BYTES: usize = 8192;
+/// How far ahead the kernels prefetch.
+const PREFETCH_BYTES: usize = PREFETCH_LINE_COUNT * CACHE_LINE_BYTES;
 /// How many addresses one call of `prefetch_pages` gets. Their lines and translations fit in the caches.
 const PAGE_BATCH_LEN: usize = 512;
 /// The host of a virtual machine may map its memory in such pages, whatever the guest uses.

@@ -5,7 +5,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
-const PADDED_DIMENSIONS: [usize; 5] = [64, 192, 384, 1024, 1984];
+const PADDED_DIMENSIONS: [usize; 7] = [64, 192, 384, 512, 576, 1024, 1984];
 
 fn generate_vector(dimension: usize, seed: u64) -> Vec<f32> {
     let mut random = ChaCha8Rng::seed_from_u64(seed);

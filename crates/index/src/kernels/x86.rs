@@ -22,6 +22,9 @@ const BIT_MASKS: [u64; 8] = {
     ]
 };
 
+/// A 16-bit accumulator receives four levels per 64 dimensions, each times at most 8.
+const MAX_NARROW_SUM_DIMENSION: usize = 512;
+
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
 pub fn sum_selected_avx512(levels: &[i8], codes: &RecordBatch, start: usize, sums: &mut [i32]) {
@@ -157,6 +160,9 @@ fn reduce_pairs(first: __m512i, second: __m512i) -> [i32; 4] {
 #[inline]
 #[target_feature(enable = "avx2")]
 pub fn sum_selected_avx2(levels: &[i8], codes: &RecordBatch, start: usize, sums: &mut [i32]) {
+    if levels.len() <= MAX_NARROW_SUM_DIMENSION {
+        return sum_selected_narrowly(levels, codes, start, sums);
+    }
     let bit_masks: [__m256i; 2] = cast(BIT_MASKS);
     let add_block = |sums, block: &[i8; 64], bits: i64| {
         let bits = _mm256_set1_epi64x(bits);
@@ -175,6 +181,42 @@ pub fn sum_selected_avx2(levels: &[i8], codes: &RecordBatch, start: usize, sums:
         _mm256_setzero_si256(),
         add_block,
         |group| reduce_group(group),
+    );
+}
+
+/// `sum_selected` with 16-bit accumulators, which takes 7 instructions per block instead of 9.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn sum_selected_narrowly(levels: &[i8], codes: &RecordBatch, start: usize, sums: &mut [i32]) {
+    let [bit_masks, _]: [__m256i; 2] = cast(BIT_MASKS);
+    let add_block = |sums, block: &[i8; 64], bits: i64| {
+        let bits = _mm256_set1_epi64x(bits);
+        let halves: [__m256i; 2] = cast(*block);
+        let sum_pairs = |bits, half| _mm256_maddubs_epi16(_mm256_and_si256(bits, bit_masks), half);
+        let high_pairs = sum_pairs(_mm256_srli_epi64::<4>(bits), halves[1]);
+        _mm256_add_epi16(
+            sums,
+            _mm256_add_epi16(sum_pairs(bits, halves[0]), high_pairs),
+        )
+    };
+    // The sums in word `j` are `1 << j` times too large. These factors make all 8 times too large.
+    let factors: __m256i = cast([[8_i16; 4], [4; 4], [2; 4], [1; 4]]);
+    codes.sum_records(
+        levels,
+        start,
+        sums,
+        _mm256_setzero_si256(),
+        add_block,
+        |[first, second, third, fourth]| {
+            let widen_sums = |sums| _mm256_madd_epi16(sums, factors);
+            let group = [
+                widen_sums(first),
+                widen_sums(second),
+                widen_sums(third),
+                widen_sums(fourth),
+            ];
+            cast(_mm_srai_epi32::<3>(cast(reduce_group(group))))
+        },
     );
 }
 

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use liveshard_payload_index::{EntrySelector, EntryWord};
+use liveshard_payload_index::{EntryRun, EntrySelector, EntryWord};
 use liveshard_rows::run_vectorized;
 
 use super::AllowedRows;
@@ -17,7 +17,8 @@ pub struct ListFilter<'a> {
     sources: &'a Sources<'a>,
     /// By shard index, for the shards that have used their columns.
     selectors: Vec<Option<EntrySelector<'a>>>,
-    /// The tag of each is its index before the selection.
+    /// Each lies within one word, and its tag is its index.
+    word_runs: Vec<EntryRun>,
     words: Vec<EntryWord>,
     /// The lists that `append_matching_lists` has tested.
     pub tested_list_count: usize,
@@ -28,6 +29,7 @@ impl<'a> ListFilter<'a> {
         Self {
             sources,
             selectors: sources.shard_sources.iter().map(|_| None).collect(),
+            word_runs: Vec::new(),
             words: Vec::new(),
             tested_list_count: 0,
         }
@@ -77,20 +79,24 @@ impl<'a> ListFilter<'a> {
                 })
             });
         };
-        let words = &mut self.words;
-        words.clear();
+        let (word_runs, words) = (&mut self.word_runs, &mut self.words);
+        word_runs.clear();
         visit_blocks(sources, shard, lists, |block_index, entry_indexes, _| {
-            let words_with_tags = iterate_words(entry_indexes).zip(words.len() as u32..);
-            words.extend(words_with_tags.map(|((word_index, bits), tag)| {
-                EntryWord::new(bits, block_index as u32, word_index as u32, tag)
+            let Range { start, end } = entry_indexes;
+            let word_indexes = (start / 64..end.div_ceil(64)).zip(word_runs.len() as u32..);
+            word_runs.extend(word_indexes.map(|(word_index, tag)| EntryRun {
+                start: start.max(64 * word_index) as u32,
+                end: end.min(64 * (word_index + 1)) as u32,
+                block_index: block_index as u32,
+                tag,
             }));
         });
-        let word_count = words.len();
+        let word_count = word_runs.len();
         let selector = self.selectors[shard_index]
             .get_or_insert_with(|| EntrySelector::new(rows.live_rows, Some(rows.filter), blocks));
         run_vectorized(
             #[inline(always)]
-            || selector.retain_matching_entries(words),
+            || selector.select_entries(word_runs, words),
         );
         if words.is_empty() {
             return;

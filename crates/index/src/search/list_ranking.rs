@@ -98,12 +98,14 @@ impl<'a> ListRanking<'a> {
         let ((bound, len), mut bytes): ((f32, usize), _) =
             postcard::take_from_bytes(self.unread_tiers).ok()?;
         let mut list = self.lists.last().copied().unwrap_or(0);
-        for _ in 0..len {
-            let gap: ListId;
-            (gap, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        let start = self.lists.len();
+        (self.lists).resize(start + (len <= bytes.len()).then_some(len)?, 0);
+        for slot in &mut self.lists[start..] {
+            let gap;
+            (gap, bytes) = take_gap(bytes)?;
             list += (gap < modulus).then_some(gap)?;
             list -= modulus * ListId::from(list >= modulus);
-            self.lists.push(list);
+            *slot = list;
         }
         self.rank_bounds.resize(self.lists.len(), bound);
         self.unread_tiers = bytes;
@@ -139,6 +141,36 @@ impl<'a> ListRanking<'a> {
                 self.rank_bounds[indexes].fill(rank.min(f32::INFINITY));
             }
             tier_start = tier_end;
+        }
+    }
+}
+
+/// Decodes a varint. Most gaps have one or two bytes, and no branch depends on which.
+#[inline(always)]
+fn take_gap(bytes: &[u8]) -> Option<(ListId, &[u8])> {
+    match *bytes {
+        [low, high, ..] if low & high < 0x80 => {
+            let has_high = low >> 7;
+            let gap = ListId::from(low & 0x7f) | ListId::from(high * has_high) << 7;
+            Some((gap, &bytes[1 + usize::from(has_high)..]))
+        }
+        _ => postcard::take_from_bytes(bytes).ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gaps_decode_like_postcard() {
+        for suffix in [&[][..], &[0], &[1], &[0x80], &[0xff, 0x7f]] {
+            for prefix in (0..=u16::MAX).map(u16::to_le_bytes) {
+                let bytes = [&prefix, suffix].concat();
+                for bytes in [&bytes[..], &bytes[..1]] {
+                    assert_eq!(take_gap(bytes), postcard::take_from_bytes(bytes).ok());
+                }
+            }
         }
     }
 }

@@ -36,6 +36,11 @@ impl ProbeIndexes {
         self.indexes[list as usize]
     }
 
+    /// The list of each index.
+    pub fn get_lists(&self) -> &[ListId] {
+        &self.inserted_lists
+    }
+
     #[inline(always)]
     pub fn prefetch_index(&self, list: ListId) {
         prefetch_address(&self.indexes[list as usize]);

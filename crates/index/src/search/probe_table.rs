@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use liveshard_rows::{prefetch_address, retain_branchless, run_vectorized};
+use liveshard_rows::{extend_branchless, prefetch_address, retain_branchless, run_vectorized};
 
 use super::probe_indexes::{NO_PROBE, ProbeIndexes};
 use crate::Codebook;
@@ -60,8 +60,8 @@ pub struct ProbeTable<'a> {
     pub probe_indexes: ProbeIndexes,
     /// For each probe, whether its score is only an upper bound, from its tier or from the centroid's sign code.
     estimate_flags: Vec<bool>,
-    /// The list, the index and the rank bound of each probe that awaits `score_new_probes`.
-    unscored_probes: Vec<(ListId, u32, f32)>,
+    /// The rank bound of each of the last probes, which await `score_new_probes`.
+    unscored_bounds: Vec<f32>,
     /// Empty unless scores are estimated.
     groups: Vec<GroupProbe>,
     rounding_variance: f32,
@@ -76,7 +76,7 @@ impl<'a> ProbeTable<'a> {
             probes: Vec::with_capacity(256),
             probe_indexes: ProbeIndexes::new(codebook.get_list_count()),
             estimate_flags: Vec::with_capacity(256),
-            unscored_probes: Vec::new(),
+            unscored_bounds: Vec::new(),
             groups: Vec::new(),
             rounding_variance: query.get_rounding_variance(),
         }
@@ -181,28 +181,34 @@ impl<'a> ProbeTable<'a> {
         rank_bounds: &[f32],
         added_lists: &mut Vec<ListId>,
     ) {
-        (lists.iter()).for_each(|&list| self.probe_indexes.prefetch_index(list));
-        let mut probe_index = self.probes.len() as u32;
-        self.unscored_probes.reserve(lists.len());
-        for (&list, &rank_bound) in lists.iter().zip(rank_bounds) {
-            if self.probe_indexes.insert_list(list) {
-                self.unscored_probes.push((list, probe_index, rank_bound));
-                added_lists.push(list);
-                probe_index += 1;
-            }
+        let new_lists = self.probe_indexes.insert_lists(lists.iter().copied());
+        added_lists.extend_from_slice(new_lists);
+        if new_lists.len() == lists.len() {
+            self.unscored_bounds.extend_from_slice(rank_bounds);
+        } else {
+            let mut remaining_lists = new_lists.iter().peekable();
+            let bounds = (lists.iter().zip(rank_bounds))
+                .filter_map(|(list, bound)| remaining_lists.next_if_eq(&list).and(Some(bound)));
+            self.unscored_bounds.extend(bounds);
         }
-        self.probes.resize(probe_index as usize, Probe::default());
-        self.estimate_flags.resize(probe_index as usize, true);
+        let probe_count = self.probes.len() + new_lists.len();
+        self.probes.resize(probe_count, Probe::default());
+        self.estimate_flags.resize(probe_count, true);
     }
 
     /// Gives a score or its upper bound to each probe from `add_unscored_probes` whose index passes
     /// `has_entries`. A filter leaves most lists empty, and those never need one.
     pub fn score_new_probes(&mut self, has_entries: impl Fn(usize) -> bool) {
-        if self.unscored_probes.is_empty() {
+        if self.unscored_bounds.is_empty() {
             return;
         }
-        let mut probes = std::mem::take(&mut self.unscored_probes);
-        retain_branchless(&mut probes, |(_, index, _)| has_entries(index as usize));
+        let indexes = self.probes.len() - self.unscored_bounds.len()..self.probes.len();
+        let lists = &self.probe_indexes.get_lists()[indexes.clone()];
+        let unscored_probes = (lists.iter().zip(indexes).zip(&self.unscored_bounds))
+            .map(|((&list, index), &bound)| ((list, index as u32, bound), has_entries(index)));
+        let mut probes = Vec::new();
+        extend_branchless(&mut probes, unscored_probes);
+        self.unscored_bounds.clear();
         let lengths = &self.codebook.table.lists.lengths;
         (probes.iter()).for_each(|&(list, ..)| prefetch_address(&lengths[list as usize]));
         let unbounded_probes = probes.iter().filter(|probe| !probe.2.is_finite());

@@ -14,6 +14,8 @@ use crate::segment::{RowWord, Sections, search_ordinal};
 const BATCH_WORD_COUNT: usize = 1024;
 /// A bound on the mean number of entries of a list in one shard.
 const MAX_SHORT_RUN_LEN: usize = 8;
+/// Below this mean number, the live rows test those entries faster than their columns do.
+const MIN_COLUMN_RUN_LEN: usize = 2;
 
 #[derive(Clone, Copy)]
 pub enum SourcePostings<'a> {
@@ -34,6 +36,8 @@ pub struct ShardSources<'a> {
     pub has_deleted_rows: bool,
     /// Whether a list has so few entries that testing each is cheaper than a mask per run.
     pub has_short_runs: bool,
+    /// Whether a search without a filter finds the deleted entries through the columns.
+    pub uses_live_columns: bool,
     pub source_indexes: Range<usize>,
     pub block_indexes: Range<usize>,
 }
@@ -116,6 +120,7 @@ impl<'a> Sources<'a> {
             allowed_rows: shard.allowed_rows,
             has_deleted_rows: allowed_count < row_count,
             has_short_runs: 2 * row_count < MAX_SHORT_RUN_LEN * list_count,
+            uses_live_columns: 2 * row_count >= MIN_COLUMN_RUN_LEN * list_count,
             source_indexes: first_source_index..self.segments.len(),
             block_indexes: first_block_index..self.blocks.len(),
         });

@@ -7,7 +7,10 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use liveshard_rows::{Row, RowSet, prefetch_pages, retain_branchless, run_vectorized};
+use liveshard_rows::{
+    Appender, Row, RowSet, prefetch_address, prefetch_ahead, prefetch_pages, retain_branchless,
+    run_vectorized,
+};
 
 use super::{
     EntryColumns, FlagWord,
@@ -21,8 +24,6 @@ use crate::{
     row_test::{FieldFlag, RowTest},
 };
 
-/// The codes of this many words are prefetched together.
-const WORD_BATCH_LEN: usize = 256;
 /// A selector keeps the columns of this many required conditions. Later ones see few words.
 const MAX_RESOLVED_CONDITION_COUNT: usize = 8;
 
@@ -34,6 +35,16 @@ pub struct EntryBlock<'a> {
     pub columns: Option<&'a EntryColumns>,
 }
 
+/// The entries `start..end` of one block. There is at least one.
+#[derive(Clone, Copy, Default)]
+pub struct EntryRun {
+    pub start: u32,
+    pub end: u32,
+    pub block_index: u32,
+    /// Any value of the caller.
+    pub tag: u32,
+}
+
 /// Some of the 64 entries from `64 * word_index` of one block.
 #[derive(Clone, Copy, Default)]
 pub struct EntryWord {
@@ -43,7 +54,7 @@ pub struct EntryWord {
     certain: u64,
     pub block_index: u32,
     pub word_index: u32,
-    /// Any value of the caller.
+    /// That of the run.
     pub tag: u32,
     /// The `get_test_bit` of each required condition that has left one of `bits` uncertain.
     pending_tests: u32,
@@ -58,17 +69,28 @@ fn get_test_bit(condition_index: usize) -> u32 {
     1 << condition_index.min(30)
 }
 
-impl EntryWord {
+impl EntryRun {
+    /// Requires that the run lies within one word.
     #[inline(always)]
-    pub fn new(bits: u64, block_index: u32, word_index: u32, tag: u32) -> Self {
-        Self {
-            bits,
+    fn to_word(self) -> EntryWord {
+        EntryWord {
+            bits: u64::MAX << (self.start % 64) & u64::MAX >> (self.end.wrapping_neg() % 64),
             certain: u64::MAX,
-            block_index,
-            word_index,
-            tag,
+            block_index: self.block_index,
+            word_index: self.start / 64,
+            tag: self.tag,
             pending_tests: 0,
         }
+    }
+}
+
+impl EntryWord {
+    /// Applies the masks of the possible and of the certain matches of the condition with `test_bit`.
+    #[inline(always)]
+    fn apply_masks(&mut self, [possible, certain]: [u64; 2], test_bit: u32) {
+        self.bits &= possible;
+        self.certain &= certain;
+        self.pending_tests |= test_bit * u32::from(self.bits & !certain != 0);
     }
 }
 
@@ -77,8 +99,8 @@ pub struct EntrySelector<'a> {
     live_rows: &'a RowSet,
     conditions: &'a [Expression<RowTest<'a>>],
     blocks: &'a [EntryBlock<'a>],
-    /// `EntryColumns::flags` and `changed_words` of each block. Empty for one without columns.
-    flags: Vec<(&'a [FlagWord], &'a [AtomicU64])>,
+    /// `EntryColumns::flags` of each block. Empty for one without columns.
+    flags: Vec<&'a [FlagWord]>,
     /// For the first `conditions`, unless they are not leaves.
     leaf_columns: Vec<Option<LeafColumns<'a>>>,
 }
@@ -104,12 +126,8 @@ impl<'a> EntrySelector<'a> {
             Expression::Leaf(test) => Some(LeafColumns::new(test, blocks)),
             _ => None,
         };
-        let get_flags = |block: &EntryBlock<'a>| {
-            let columns = block.columns;
-            columns.map_or(Default::default(), |columns| {
-                (&columns.flags[..], &columns.changed_words[..])
-            })
-        };
+        let get_flags =
+            |block: &EntryBlock<'a>| (block.columns).map_or(&[][..], |columns| &columns.flags);
         let first_conditions = conditions.iter().take(MAX_RESOLVED_CONDITION_COUNT);
         Self {
             live_rows,
@@ -120,13 +138,25 @@ impl<'a> EntrySelector<'a> {
         }
     }
 
-    /// Reduces `words`, which come from `EntryWord::new`, to the entries whose rows are live and which
-    /// the filter does not rule out. The result has no empty word and no order, and can have the
-    /// entries of one input in several words. Call it in `run_vectorized`.
+    /// Sets `words` to the entries of `runs` whose rows are live and which the filter does not rule out. The
+    /// result has no empty word and no order, and can have the entries of one run in several words. It
+    /// overwrites `runs`. Call it in `run_vectorized`.
     #[inline(always)]
-    pub fn retain_matching_entries(&self, words: &mut Vec<EntryWord>) {
-        let mut undecided_words = self.take_changed_entries(words);
-        for (index, condition) in self.conditions.iter().enumerate() {
+    pub fn select_entries(&self, runs: &mut [EntryRun], words: &mut Vec<EntryWord>) {
+        let mut undecided_words = Vec::new();
+        let first_columns = self.leaf_columns.first().and_then(Option::as_ref);
+        words.clear();
+        if let Some(columns) = first_columns {
+            let (mut changed_runs, mut other_words) = (Vec::new(), Vec::new());
+            columns.split_runs(runs, words, &mut changed_runs);
+            self.split_runs(&mut changed_runs, &mut other_words, &mut undecided_words);
+            let count = columns.narrow_words::<true>(&mut other_words, get_test_bit(0));
+            words.extend_from_slice(&other_words[..count]);
+        } else {
+            self.split_runs(runs, words, &mut undecided_words);
+        }
+        let conditions = self.conditions.iter().enumerate();
+        for (index, condition) in conditions.skip(usize::from(first_columns.is_some())) {
             match self.leaf_columns.get(index) {
                 Some(Some(columns)) => {
                     let count = columns.narrow_words::<true>(words, get_test_bit(index));
@@ -139,56 +169,54 @@ impl<'a> EntrySelector<'a> {
                 }
             }
         }
-        self.take_uncertain_entries(words, &mut undecided_words);
+        if !self.conditions.is_empty() {
+            self.take_uncertain_entries(words, &mut undecided_words);
+        }
         self.test_entries(&mut undecided_words);
         words.append(&mut undecided_words);
     }
 
-    #[inline(always)]
-    fn get_flags(&self, word: &EntryWord) -> &'a FlagWord {
-        let (flags, _) = self.flags[word.block_index as usize];
-        (flags.get(word.word_index as usize)).unwrap_or(&UNKNOWN_FLAGS)
-    }
-
-    #[inline(always)]
-    fn prefetch_flags<'b>(&self, words: impl Iterator<Item = &'b EntryWord>) {
+    /// Appends the changed entries of `runs` to `changed_words`, and the other live ones to `words`. This is
+    /// the only read of the changed bits, which later writes set at any time.
+    #[inline(never)]
+    fn split_runs(
+        &self,
+        runs: &mut [EntryRun],
+        words: &mut Vec<EntryWord>,
+        changed_words: &mut Vec<EntryWord>,
+    ) {
         let flags = &self.flags[..];
-        prefetch_pages(words.map(|word| {
-            (flags[word.block_index as usize].0.as_ptr()).wrapping_add(word.word_index as usize)
-        }));
-    }
-
-    /// Moves the entries that the columns do not describe out of `words`. It is the only read of the
-    /// changed bits, which later writes set at any time.
-    #[inline(always)]
-    fn take_changed_entries(&self, words: &mut [EntryWord]) -> Vec<EntryWord> {
-        let (mut positions, mut count) = (vec![0_u32; words.len()], 0);
-        for (word, position) in words.iter().zip(0..) {
-            let summary = self.flags[word.block_index as usize]
-                .1
-                .get(word.word_index as usize / 64);
-            let summary = summary.map_or(u64::MAX, |bits| bits.load(Relaxed));
-            positions[count] = position;
-            count += (summary >> (word.word_index % 64) & 1) as usize;
-        }
-        self.prefetch_flags(
-            positions[..count]
-                .iter()
-                .map(|&position| &words[position as usize]),
-        );
-        let take_bits = |&position: &u32| {
-            let word = &mut words[position as usize];
-            let bits = word.bits & self.get_flags(word).changed_bits.load(Relaxed);
-            word.bits &= !bits;
-            EntryWord {
-                bits,
-                pending_tests: u32::MAX,
-                ..*word
-            }
+        let get_address = |run: &EntryRun| {
+            (flags[run.block_index as usize].as_ptr()).wrapping_add(run.start as usize / 64)
         };
-        let mut changed_words = Vec::from_iter(positions[..count].iter().map(take_bits));
-        retain_branchless(&mut changed_words, |word| word.bits != 0);
-        changed_words
+        visit_passes(
+            runs,
+            #[inline(always)]
+            |runs| {
+                words.reserve(runs.len());
+                take_first_words(
+                    runs,
+                    #[inline(always)]
+                    |runs, position| prefetch_ahead(runs, position, get_address),
+                    #[inline(always)]
+                    |run| {
+                        let word = run.to_word();
+                        let flags = get_flags(flags, &word);
+                        let changed_bits = word.bits & flags.changed_bits.load(Relaxed);
+                        if changed_bits != 0 {
+                            changed_words.push(EntryWord {
+                                bits: changed_bits,
+                                pending_tests: u32::MAX,
+                                ..word
+                            });
+                        }
+                        if let bits @ 1.. = word.bits & flags.live_bits & !changed_bits {
+                            words.push(EntryWord { bits, ..word });
+                        }
+                    },
+                )
+            },
+        )
     }
 
     /// Removes the dead entries of `words`, and moves the uncertain ones to `undecided_words`.
@@ -198,12 +226,13 @@ impl<'a> EntrySelector<'a> {
         words: &mut Vec<EntryWord>,
         undecided_words: &mut Vec<EntryWord>,
     ) {
-        let slots = &mut words[..];
-        self.prefetch_flags(slots.iter());
-        let mut count = 0;
+        let (slots, flags, mut count) = (&mut words[..], &self.flags[..], 0);
         for position in 0..slots.len() {
+            prefetch_ahead(slots, position, |word| {
+                (flags[word.block_index as usize].as_ptr()).wrapping_add(word.word_index as usize)
+            });
             let word = slots[position];
-            let live_bits = word.bits & self.get_flags(&word).live_bits;
+            let live_bits = word.bits & get_flags(flags, &word).live_bits;
             if let bits @ 1.. = live_bits & !word.certain {
                 undecided_words.push(EntryWord { bits, ..word });
             }
@@ -216,7 +245,10 @@ impl<'a> EntrySelector<'a> {
 
     /// Retains those entries of `words` that pass their `EntryWord::pending_tests` in the field indexes.
     fn test_entries(&self, words: &mut Vec<EntryWord>) {
-        let mut entries = Vec::new();
+        if words.is_empty() {
+            return;
+        }
+        let mut entries = Vec::with_capacity(2 * words.len());
         for (word, position) in words.iter_mut().zip(0..) {
             let rows =
                 &self.blocks[word.block_index as usize].rows[64 * word.word_index as usize..];
@@ -265,6 +297,49 @@ impl<'a> EntrySelector<'a> {
         }
         retain_branchless(words, |word| word.bits != 0);
     }
+}
+
+#[inline(always)]
+fn get_flags<'a>(flags: &[&'a [FlagWord]], word: &EntryWord) -> &'a FlagWord {
+    (flags[word.block_index as usize].get(word.word_index as usize)).unwrap_or(&UNKNOWN_FLAGS)
+}
+
+/// Calls `take_words`, which returns the result of `take_first_words`, until no run remains. Each pass
+/// takes one word of each run, so no branch depends on the length of a run.
+#[inline(always)]
+fn visit_passes(mut runs: &mut [EntryRun], mut take_words: impl FnMut(&mut [EntryRun]) -> usize) {
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            while !runs.is_empty() {
+                let run_count = take_words(runs);
+                runs = &mut runs[..run_count];
+            }
+        },
+    )
+}
+
+/// Passes the part of each of `runs` in its first word to `visit_part`. Moves the other parts to the front,
+/// and returns their number. `prefetch_runs` receives the position of the next run.
+#[inline(always)]
+fn take_first_words(
+    runs: &mut [EntryRun],
+    prefetch_runs: impl Fn(&[EntryRun], usize),
+    mut visit_part: impl FnMut(EntryRun),
+) -> usize {
+    let mut run_count = 0;
+    for position in 0..runs.len() {
+        prefetch_runs(runs, position);
+        let run = runs[position];
+        let middle = (run.end - 1).min(run.start | 63) + 1;
+        runs[run_count] = EntryRun {
+            start: middle,
+            ..run
+        };
+        run_count += usize::from(middle < run.end);
+        visit_part(EntryRun { end: middle, ..run });
+    }
+    run_count
 }
 
 /// Bit `bit` of the word at `position`.
@@ -394,13 +469,55 @@ struct BlockPlanes<'a> {
     first_plane: &'a [CodeLine],
     later_planes: &'a [Box<[CodeLine]>],
     matcher_index: usize,
+    /// `EntryColumns::changed_words`, if there are planes.
+    changed_words: &'a [AtomicU64],
+}
+
+/// Like `prefetch_ahead`, for all planes. `locate_word` returns the block index and the word index of an item.
+#[inline(always)]
+fn prefetch_codes<T>(
+    blocks: &[BlockPlanes],
+    items: &[T],
+    position: usize,
+    locate_word: impl Fn(&T) -> (u32, u32),
+) {
+    prefetch_ahead(
+        items,
+        position,
+        #[inline(always)]
+        |item| {
+            let (block_index, word_index) = locate_word(item);
+            let planes = &blocks[block_index as usize];
+            let get_address = |plane: &[CodeLine]| plane.as_ptr().wrapping_add(word_index as usize);
+            (planes.later_planes.iter()).for_each(|plane| prefetch_address(get_address(plane)));
+            get_address(planes.first_plane)
+        },
+    );
+}
+
+impl BlockPlanes<'_> {
+    /// Returns the masks of the possible and of the certain matches in one word.
+    #[inline(always)]
+    fn match_word(&self, matchers: &[LineMatcher], word_index: usize) -> [u64; 2] {
+        let Some(line) = self.first_plane.get(word_index) else {
+            return [u64::MAX, 0];
+        };
+        let matcher = &matchers[self.matcher_index];
+        let [mut possible, mut certain] = matcher.match_line(line);
+        for plane in self.later_planes {
+            let masks = matcher.match_line(&plane[word_index]);
+            (possible, certain) = (possible | masks[0], certain | masks[1]);
+        }
+        [possible, certain]
+    }
 }
 
 impl<'a> LeafColumns<'a> {
     fn new(test: &RowTest, blocks: &[EntryBlock<'a>]) -> Self {
         let (mut dictionaries, mut matchers) = (Vec::new(), Vec::new());
         let mut find_planes = |block: &EntryBlock<'a>| {
-            let field = block.columns?.find_field(test.get_field()?)?;
+            let columns = block.columns?;
+            let field = columns.find_field(test.get_field()?)?;
             let dictionary = Arc::as_ptr(&field.dictionary);
             let position = dictionaries.iter().position(|&other| other == dictionary);
             let matcher_index = position.unwrap_or_else(|| {
@@ -412,15 +529,50 @@ impl<'a> LeafColumns<'a> {
                 first_plane: &field.planes[0],
                 later_planes: &field.planes[1..],
                 matcher_index,
+                changed_words: &columns.changed_words,
             })
         };
-        let blocks = blocks
-            .iter()
-            .map(|block| find_planes(block).unwrap_or_default());
-        Self {
-            blocks: blocks.collect(),
-            matchers,
-        }
+        let blocks =
+            Vec::from_iter((blocks.iter()).map(|block| find_planes(block).unwrap_or_default()));
+        Self { blocks, matchers }
+    }
+
+    /// Appends to `words` the entries of `runs` that the codes do not rule out, as those of the first
+    /// condition. The parts of runs in a word with a changed entry go to `changed_runs` instead.
+    #[inline(never)]
+    fn split_runs(
+        &self,
+        runs: &mut [EntryRun],
+        words: &mut Vec<EntryWord>,
+        changed_runs: &mut Vec<EntryRun>,
+    ) {
+        let (blocks, matchers) = (&self.blocks[..], &self.matchers[..]);
+        let locate_word = |run: &EntryRun| (run.block_index, run.start / 64);
+        visit_passes(
+            runs,
+            #[inline(always)]
+            |runs| {
+                let mut words = Appender::new(words, runs.len());
+                let mut changed_runs = Appender::new(changed_runs, runs.len());
+                take_first_words(
+                    runs,
+                    #[inline(always)]
+                    |runs, position| prefetch_codes(blocks, runs, position, locate_word),
+                    #[inline(always)]
+                    |run| {
+                        let (planes, index) =
+                            (&blocks[run.block_index as usize], run.start as usize / 64);
+                        let summary = planes.changed_words.get(index / 64);
+                        let summary = summary.map_or(u64::MAX, |bits| bits.load(Relaxed));
+                        let has_changes = summary >> (index % 64) & 1 == 1;
+                        changed_runs.push_if(has_changes, run);
+                        let mut word = run.to_word();
+                        word.apply_masks(planes.match_word(matchers, index), get_test_bit(0));
+                        words.push_if(!has_changes & (word.bits != 0), word);
+                    },
+                )
+            },
+        )
     }
 
     /// Intersects `words` with what the codes show. With `REMOVES_EMPTY`, it moves the words that still
@@ -432,46 +584,20 @@ impl<'a> LeafColumns<'a> {
         test_bit: u32,
     ) -> usize {
         let (blocks, matchers) = (&self.blocks[..], &self.matchers[..]);
-        let plane_count = blocks.iter().map(|planes| planes.later_planes.len()).max();
-        let prefetch_words = |words: &[EntryWord]| {
-            prefetch_pages(words.iter().map(|word| {
-                let plane = blocks[word.block_index as usize].first_plane;
-                plane.as_ptr().wrapping_add(word.word_index as usize)
-            }));
-            for plane_index in 0..plane_count.unwrap_or(0) {
-                prefetch_pages(words.iter().filter_map(|word| {
-                    let plane = blocks[word.block_index as usize]
-                        .later_planes
-                        .get(plane_index)?;
-                    Some(plane.as_ptr().wrapping_add(word.word_index as usize))
-                }));
-            }
-        };
         run_vectorized(
             #[inline(always)]
             move || {
                 let mut count = 0;
                 for position in 0..words.len() {
-                    if position % WORD_BATCH_LEN == 0 {
-                        prefetch_words(
-                            &words[position..words.len().min(position + WORD_BATCH_LEN)],
-                        );
-                    }
+                    prefetch_codes(blocks, words, position, |word| {
+                        (word.block_index, word.word_index)
+                    });
                     let mut word = words[position];
-                    let (planes, index) =
-                        (&blocks[word.block_index as usize], word.word_index as usize);
-                    let [mut possible, mut certain] = [u64::MAX, 0];
-                    if let Some(line) = planes.first_plane.get(index) {
-                        let matcher = &matchers[planes.matcher_index];
-                        [possible, certain] = matcher.match_line(line);
-                        for plane in planes.later_planes {
-                            let masks = matcher.match_line(&plane[index]);
-                            (possible, certain) = (possible | masks[0], certain | masks[1]);
-                        }
-                    }
-                    word.bits &= possible;
-                    word.certain &= certain;
-                    word.pending_tests |= test_bit * u32::from(word.bits & !certain != 0);
+                    let planes = &blocks[word.block_index as usize];
+                    word.apply_masks(
+                        planes.match_word(matchers, word.word_index as usize),
+                        test_bit,
+                    );
                     words[count] = word;
                     count += usize::from(!REMOVES_EMPTY || word.bits != 0);
                 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use liveshard_index::Postings;
-use liveshard_payload_index::{CompiledFilter, EntryBlock, EntrySelector, EntryWord, FieldIndex};
+use liveshard_payload_index::{CompiledFilter, EntryBlock, EntryRun, EntrySelector, FieldIndex};
 use liveshard_simulator::SimulatedNode;
 use liveshard_storage::{PostingGroup, StorageOptions, View};
 use tokio::time::sleep;
@@ -111,13 +111,15 @@ fn check_columns(view: &View, filter: &Filter) {
     let (bound, column) = (compiled.bind_to_shard(view), view.get_vector_column(""));
     let group = &column.unwrap().get_posting_groups()[0];
     let select_entries = |block: EntryBlock| {
-        let create_word = |(rows, word_index): (&[_], _)| {
-            EntryWord::new(u64::MAX >> (64 - rows.len()), 0, word_index, 0)
-        };
-        let mut words = Vec::from_iter(block.rows.chunks(64).zip(0..).map(create_word));
-        let mut masks = vec![0; words.len()];
+        let mut runs = Vec::from_iter((!block.rows.is_empty()).then_some(EntryRun {
+            start: 0,
+            end: block.rows.len() as u32,
+            block_index: 0,
+            tag: 0,
+        }));
+        let (mut words, mut masks) = (Vec::new(), vec![0; block.rows.len().div_ceil(64)]);
         EntrySelector::new(group.get_rows(), Some(&bound), &[block])
-            .retain_matching_entries(&mut words);
+            .select_entries(&mut runs, &mut words);
         for word in words {
             masks[word.word_index as usize] |= word.bits;
         }
