@@ -10,6 +10,7 @@ mod manager;
 mod miss_counts;
 mod pending_budgets;
 mod recall;
+mod residual_sampling;
 mod sampling;
 mod schedule;
 mod stored_filters;

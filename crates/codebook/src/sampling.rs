@@ -17,13 +17,13 @@ use crate::manager::CodebookManager;
 const MIN_BATCH_BYTES: usize = 512 << 10;
 const MAX_BATCH_BYTES: usize = 8 << 20;
 /// A bulk read also holds the unsampled records between its rows, up to 32 KiB for each.
-const READ_ROW_COUNT: usize = 64;
+pub(crate) const READ_ROW_COUNT: usize = 64;
 /// A batch is held while it is read, sent and received.
 const BATCH_COPY_COUNT: usize = 3;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 
 /// A large sample takes many minutes, which the failover of one shard must not waste.
-const LARGE_SAMPLE_BACKOFF: Backoff =
+pub(crate) const LARGE_SAMPLE_BACKOFF: Backoff =
     Backoff::for_background().with_timeout(Duration::from_secs(60));
 
 /// Reads the positions `range` of one shard's sample of `vector_count` vectors.
@@ -92,7 +92,7 @@ pub(crate) fn sample_vectors<'a>(
     stream::iter(reads).buffered(CONCURRENT_BATCH_COUNT)
 }
 
-/// Like `sample_vectors`, for millions of vectors. Each batch is a sample of its own, so its cost does
+/// Like `sample_vectors`, for millions of vectors, below cluster version 5. Each batch is a sample of its own, so its cost does
 /// not grow with `vector_count`, but a vector can be in several batches.
 pub(crate) fn stream_large_sample<'a>(
     manager: &'a CodebookManager,
@@ -164,8 +164,25 @@ async fn read_batch(
     )
 }
 
-fn create_removal_error(vector_name: &str) -> Error {
+pub(crate) fn create_removal_error(vector_name: &str) -> Error {
     Error::NotFound(format!("vector {vector_name:?} has been removed"))
+}
+
+/// Returns the current form of `collection`. Fails once its vector `vector_name` has been removed.
+pub(crate) fn resolve_vector(
+    manager: &CodebookManager,
+    collection: &Collection,
+    vector_name: &str,
+) -> Result<ResolvedCollection> {
+    let map = manager.cluster.load_map();
+    let added_version = collection.find_added_version(vector_name);
+    let collection = (map.collections.get(&collection.id).cloned())
+        .filter(|current| current.find_added_version(vector_name) == added_version)
+        .ok_or_else(|| create_removal_error(vector_name))?;
+    Ok(ResolvedCollection {
+        collection,
+        map_version: map.version,
+    })
 }
 
 /// Runs `read` with a map that the shards accept, so that it cannot reach a later vector of the
@@ -176,19 +193,8 @@ pub(crate) async fn run_on_vector<T, F: Future<Output = CollectionResult<T>>>(
     vector_name: &str,
     read: impl Fn(ResolvedCollection) -> F,
 ) -> CollectionResult<T> {
-    let added_version = collection.find_added_version(vector_name);
     loop {
-        let resolved = {
-            let map = manager.cluster.load_map();
-            let collection = (map.collections.get(&collection.id).cloned())
-                .filter(|current| current.find_added_version(vector_name) == added_version)
-                .ok_or_else(|| create_removal_error(vector_name))?;
-            ResolvedCollection {
-                collection,
-                map_version: map.version,
-            }
-        };
-        match read(resolved).await {
+        match read(resolve_vector(manager, collection, vector_name)?).await {
             Err(CollectionError::StaleMap { minimum_version }) => {
                 manager.cluster.wait_for_version(minimum_version).await;
             }

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use crate::{
     calibration::register_sample_handler, distribution::fetch_missing_codebooks,
     manager::CodebookManager, pending_budgets::register_offer_handler,
-    recall::register_recall_handler, sampling::SampleVectors, training::run_trainer,
+    recall::register_recall_handler, residual_sampling::register_residual_handler,
+    sampling::SampleVectors, training::run_trainer,
 };
 
 pub fn start_codebook_tasks(manager: &Arc<CodebookManager>) {
@@ -13,6 +14,7 @@ pub fn start_codebook_tasks(manager: &Arc<CodebookManager>) {
     register_recall_handler(manager);
     register_sample_handler(manager);
     register_offer_handler(manager);
+    register_residual_handler(manager);
     manager
         .runtime
         .spawn_task(fetch_missing_codebooks(manager.clone()))

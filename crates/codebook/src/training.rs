@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use liveshard_index::{
-    DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due, train_codebook,
-    train_split_codebook,
+    Codebook, DRIFT_SAMPLE_SIZE, JobRunner, SplitTraining, TrainingSample, is_training_due,
+    train_codebook,
 };
 use liveshard_model::{ClusterVersion, CollectionId, Error, MapVersion, VectorName};
 use liveshard_read::read_statistics;
@@ -22,6 +22,7 @@ use crate::{
     calibration::Calibration,
     manager::CodebookManager,
     recall::{RecallBaseline, TARGET_RECALL, refresh_recall},
+    residual_sampling::ResidualSampler,
     sampling::{collect_sample, compute_sampling_bytes, sample_vectors, stream_large_sample},
     schedule::{CheckSchedule, WriteCounters},
 };
@@ -44,9 +45,6 @@ const MAX_DEFERRED_GROWTH: u64 = 128;
 
 /// A shortage of memory reduces a sample to no fewer vectors, which still suffice for a projection.
 const MIN_REDUCED_SAMPLE_COUNT: usize = 16_384;
-
-/// The second level of a training uses at most this much memory.
-const MAX_SPLIT_BYTES: u64 = 8 << 30;
 
 /// Whether `vector_count` vectors need a first codebook, or one of another size.
 pub fn requires_resized_codebook(
@@ -324,6 +322,34 @@ fn borrow_sample_memory(
     (memory, sample_count)
 }
 
+/// `vector_count` is the size of the collection.
+async fn train_in_two_levels(
+    manager: &CodebookManager,
+    collection: &Arc<Collection>,
+    vector_name: &str,
+    vector_count: u64,
+    sample: TrainingSample,
+) -> CollectionResult<Codebook> {
+    let (runtime, runner) = (&manager.runtime, BackgroundRunner(&manager.runtime));
+    let mut training = SplitTraining::from_sample(sample, &runner).await;
+    let max_bytes = training.get_memory_bytes() as u64;
+    let min_bytes = max_bytes.min(runtime.get_available_memory_bytes() / 8);
+    let memory = runtime
+        .get_memory_account()
+        .borrow_bytes(min_bytes, max_bytes);
+    training.limit_memory(memory.get_byte_count() as usize);
+    if runtime.get_cluster_version() < ClusterVersion::V5 {
+        let sample_count = training.get_vector_count();
+        let vectors = stream_large_sample(manager, collection, vector_name, sample_count);
+        let batches = training.encode_batches(vectors, &runner);
+        return training.train_lists(batches, &runner).await;
+    }
+    let sampler = ResidualSampler::new(manager, collection, vector_name, vector_count, &training);
+    let sampler = sampler.await;
+    let batches = sampler.stream_batches();
+    Ok(training.train_lists(batches, &runner).await?)
+}
+
 async fn replace_codebook(
     manager: &CodebookManager,
     collection: &Arc<Collection>,
@@ -362,11 +388,7 @@ async fn replace_codebook(
         return Err(Error::NotFound("all vectors were deleted during the sampling".into()).into());
     }
     let codebook = if is_split {
-        let max_bytes = (runner.0.get_available_memory_bytes()).min(MAX_SPLIT_BYTES);
-        let memory = (runner.0.get_memory_account()).borrow_bytes(max_bytes / 8, max_bytes);
-        let available_bytes = memory.get_byte_count() as usize;
-        let stream_vectors = |count| stream_large_sample(manager, collection, vector_name, count);
-        train_split_codebook(sample, available_bytes, stream_vectors, &runner).await?
+        train_in_two_levels(manager, collection, vector_name, vector_count, sample).await?
     } else {
         train_codebook(sample, &runner).await
     };

@@ -12,7 +12,7 @@
 //! the short vector `q - a`, although the scan uses the same quantized `q` for every list.
 
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
-use liveshard_rows::Row;
+use liveshard_rows::{Row, run_vectorized};
 
 use crate::centroids::ListId;
 use crate::kernels::compute_dot;
@@ -235,6 +235,14 @@ pub fn decode_refined_code(sign_plane: &[u8], refinement: &[u8]) -> Vec<f32> {
 }
 
 fn decode_planes(sign_plane: &[u8], lower_planes: &[u8], scale: f32) -> Vec<f32> {
+    run_vectorized(
+        #[inline(always)]
+        || decode_planes_inline(sign_plane, lower_planes, scale),
+    )
+}
+
+#[inline(always)]
+fn decode_planes_inline(sign_plane: &[u8], lower_planes: &[u8], scale: f32) -> Vec<f32> {
     let mut levels = vec![[0_u64; 8]; sign_plane.len() / 8];
     let lower_planes = lower_planes.chunks_exact(sign_plane.len());
     let max_level = f32::from((2_u8 << lower_planes.len()) - 1);
@@ -246,11 +254,11 @@ fn decode_planes(sign_plane: &[u8], lower_planes: &[u8], scale: f32) -> Vec<f32>
         }
     }
     let levels: &[u8] = bytemuck::cast_slice(&levels);
-    Vec::from_iter(
-        levels
-            .iter()
-            .map(|&level| scale * (2.0 * f32::from(level) - max_level)),
-    )
+    let mut values = vec![0.0; levels.len()];
+    for (value, &level) in values.iter_mut().zip(levels) {
+        *value = scale * (2.0 * f32::from(level) - max_level);
+    }
+    values
 }
 
 /// Appends bit `bit` of each level, in the order that `sum_selected` expects.

@@ -75,7 +75,20 @@ impl Codebook {
     }
 
     pub fn encode_vector(&self, vector: &[f32]) -> EncodedVector {
-        let point = self.space.prepare_point(vector);
+        self.encode_point(vector, self.space.prepare_point(vector))
+    }
+
+    /// Returns the result of `encode_vector` for each of `vectors`, in less time.
+    pub fn encode_vectors<'a>(
+        &self,
+        vectors: impl Iterator<Item = &'a [f32]> + Clone,
+    ) -> Vec<EncodedVector> {
+        (vectors.clone().zip(self.space.prepare_points(vectors)))
+            .map(|(vector, point)| self.encode_point(vector, point))
+            .collect()
+    }
+
+    fn encode_point(&self, vector: &[f32], point: Query) -> EncodedVector {
         let nearest_lists = find_nearest_lists(&self.table, &point);
         let squared_length = compute_dot(vector, vector);
         let primary_list = nearest_lists[0].list;

@@ -84,9 +84,20 @@ impl Projection {
         let coordinates = self
             .axes
             .compute_dots(0..self.axes.len(), &FineVector::new(&vector));
-        let squared_length =
-            compute_dot(&vector, &vector) - compute_dot(&coordinates, &coordinates);
-        (coordinates, squared_length.max(0.0).sqrt())
+        let tail_length = compute_tail_length(&vector, &coordinates);
+        (coordinates, tail_length)
+    }
+
+    /// Returns the result of `project_vector` for each of `vectors`.
+    pub fn project_vectors(&self, mut vectors: Vec<Vec<f32>>) -> Vec<(Vec<f32>, f32)> {
+        let fine_vectors = Vec::from_iter(vectors.iter_mut().map(|vector| {
+            vector.resize(vector.len().next_multiple_of(BLOCK_DIMENSION), 0.0);
+            FineVector::new(vector)
+        }));
+        let coordinates = self.axes.compute_dot_matrix(fine_vectors.iter());
+        (coordinates.chunks_exact(self.axes.len()).zip(&vectors))
+            .map(|(row, vector)| (row.to_vec(), compute_tail_length(vector, row)))
+            .collect()
     }
 
     pub fn compute_tail_weights(&self, query_tail_length: f32) -> TailWeights {
@@ -96,4 +107,9 @@ impl Projection {
             max_point_length: self.tails.max_point_length,
         }
     }
+}
+
+fn compute_tail_length(vector: &[f32], coordinates: &[f32]) -> f32 {
+    let squared_length = compute_dot(vector, vector) - compute_dot(coordinates, coordinates);
+    squared_length.max(0.0).sqrt()
 }

@@ -7,10 +7,11 @@
 mod packed_query;
 
 use liveshard_model::{Distance, VectorParams};
+use liveshard_rows::run_vectorized;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::kernels::{self, BLOCK_DIMENSION, RecordBatch, compute_dot};
+use crate::kernels::{self, BLOCK_DIMENSION, RecordBatch, TILE_LEN, compute_dot};
 use crate::projection::{Projection, TailWeights};
 use crate::tolerance::is_within_tolerance;
 pub use packed_query::PackedQuery;
@@ -76,12 +77,31 @@ impl Space {
     }
 
     pub fn transform_point(&self, vector: &[f32]) -> Vec<f32> {
-        self.rotate_vector(subtract_vectors(vector, &self.center)).0
+        let (coordinates, _) = self.project_vector(subtract_vectors(vector, &self.center));
+        self.rotate_vector(coordinates)
     }
 
     /// A Euclidean query, whatever the distance of the collection.
     pub fn prepare_point(&self, vector: &[f32]) -> Query {
-        self.create_query(subtract_vectors(vector, &self.center), false)
+        let vector = subtract_vectors(vector, &self.center);
+        self.create_query(self.project_vector(vector), false)
+    }
+
+    /// Like `prepare_point`. Several vectors share each read of the projection.
+    pub fn prepare_points<'a>(
+        &self,
+        vectors: impl Iterator<Item = &'a [f32]>,
+    ) -> impl Iterator<Item = Query> {
+        let mut vectors = vectors.map(|vector| subtract_vectors(vector, &self.center));
+        let project_tile = move || {
+            let tile = Vec::from_iter(vectors.by_ref().take(TILE_LEN));
+            (!tile.is_empty()).then(|| match &self.projection {
+                Some(projection) => projection.project_vectors(tile),
+                None => Vec::from_iter(tile.into_iter().map(|vector| (vector, 0.0))),
+            })
+        };
+        (std::iter::from_fn(project_tile).flatten())
+            .map(|projected| self.create_query(projected, false))
     }
 
     pub fn prepare_query(&self, vector: &[f32]) -> Query {
@@ -93,15 +113,15 @@ impl Space {
         }
         let mut direction = vector.to_vec();
         kernels::normalize_vector(&mut direction);
-        self.create_query(direction, true)
+        self.create_query(self.project_vector(direction), true)
     }
 
     pub fn has_dot_scores(&self) -> bool {
         self.params.distance == Distance::Dot
     }
 
-    fn create_query(&self, vector: Vec<f32>, is_dot: bool) -> Query {
-        let (values, tail_length) = self.rotate_vector(vector);
+    fn create_query(&self, (coordinates, tail_length): (Vec<f32>, f32), is_dot: bool) -> Query {
+        let values = self.rotate_vector(coordinates);
         let zero_score = match self.params.distance {
             Distance::Dot if is_dot => compute_dot(&values, &self.origin),
             Distance::Cosine => -1.0,
@@ -127,19 +147,22 @@ impl Space {
     }
 
     /// Also returns the length of the tail that the projection removed.
-    fn rotate_vector(&self, vector: Vec<f32>) -> (Vec<f32>, f32) {
+    fn project_vector(&self, vector: Vec<f32>) -> (Vec<f32>, f32) {
         assert_eq!(
             vector.len(),
             self.params.dimension,
             "wrong vector dimension"
         );
-        let (mut vector, tail_length) = match &self.projection {
+        match &self.projection {
             Some(projection) => projection.project_vector(vector),
             None => (vector, 0.0),
-        };
+        }
+    }
+
+    fn rotate_vector(&self, mut vector: Vec<f32>) -> Vec<f32> {
         vector.resize(self.get_padded_dimension(), 0.0);
         kernels::rotate_vector(&mut vector, &self.signs);
-        (vector, tail_length)
+        vector
     }
 }
 
@@ -333,6 +356,44 @@ impl QuantizedVectors {
             .iter()
             .map(|&level| f32::from(level) * step)
             .collect()
+    }
+
+    /// Adds the vector at `index` to `sums`.
+    pub fn add_vector(&self, index: usize, sums: &mut [f32]) {
+        let (step, levels) = (self.steps[index], self.get_levels(index));
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for (sum, &level) in sums.iter_mut().zip(levels) {
+                    *sum += f32::from(level) * step;
+                }
+            },
+        );
+    }
+
+    /// Concatenates the results of `compute_dots` with all indexes for each of `vectors`, in half the time.
+    pub fn compute_dot_matrix<'a>(
+        &self,
+        vectors: impl Iterator<Item = &'a FineVector>,
+    ) -> Vec<f32> {
+        let vectors = Vec::from_iter(vectors);
+        let mut dots = Vec::with_capacity(vectors.len() * self.len());
+        let mut sums = vec![[0; TILE_LEN]; self.len() * vectors.len().min(1)];
+        for tile in vectors.chunks(TILE_LEN) {
+            let levels = std::array::from_fn(|index| &tile[index % tile.len()].levels[..]);
+            assert!(
+                levels.iter().all(|levels| levels.len() == self.dimension),
+                "wrong vector dimension"
+            );
+            kernels::sum_product_tiles(levels, &self.levels, &mut sums);
+            for (column, vector) in tile.iter().enumerate() {
+                let products = self.steps.iter().zip(&sums);
+                dots.extend(
+                    products.map(|(step, sums)| step * (sums[column] as f32 * vector.step)),
+                );
+            }
+        }
+        dots
     }
 
     /// The dot products of `vector` with the vectors at `indexes`.

@@ -5,11 +5,11 @@ use std::{iter, ops::Deref, sync::Arc};
 use bytes::Bytes;
 use liveshard_model::{ContentHash, Datatype, Result, Vector, VectorParams};
 use liveshard_rows::{Row, RowSet};
-use rand::{SeedableRng, seq::index};
+use rand::{Rng, SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    PostingGroup, StoredCodebook,
+    PostingGroup, StorageContext, StoredCodebook,
     records::{ReadPriority, RecordLog},
     sparse_postings::SparsePostings,
 };
@@ -157,6 +157,18 @@ impl VectorColumn {
         Self::read_with_priority(rows, ReadPriority::Bulk).await
     }
 
+    /// Like `read_vectors_in_bulk`, for `rows` in disk order. It waits for indexing memory, and returns
+    /// the reservation.
+    pub async fn read_sample<'a>(
+        &self,
+        context: &'a StorageContext,
+        rows: &[Row],
+    ) -> Result<(Vec<StoredVector>, impl Send + use<'a>)> {
+        let byte_count = self.log.estimate_bulk_read_bytes(rows);
+        let memory = context.indexing_memory.reserve_bytes(byte_count).await;
+        Ok((self.read_vectors_in_bulk(rows).await?, memory))
+    }
+
     /// Draws up to `row_count` distinct rows uniformly and returns them in disk order. The cost
     /// includes a pass over the words of the column's row set, so call it on the background pool.
     pub fn sample_rows(&self, row_count: usize, seed: u64) -> Vec<Row> {
@@ -165,6 +177,24 @@ impl VectorColumn {
         let mut ranks =
             index::sample(&mut generator, total_count, row_count.min(total_count)).into_vec();
         ranks.sort_unstable();
+        self.select_rows(ranks)
+    }
+
+    /// Like `sample_rows`, but draws one row from each of `row_count` equal ranges. With the same `seed`,
+    /// each `batch_index` has other rows, until those of the ranges are exhausted.
+    pub fn sample_strata(&self, row_count: usize, seed: u64, batch_index: usize) -> Vec<Row> {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let total_count = self.rows.len();
+        let row_count = row_count.min(total_count);
+        let draw_rank = |stratum: usize| {
+            let [start, end] = [stratum, stratum + 1].map(|index| index * total_count / row_count);
+            start + (generator.random::<u32>() as usize + batch_index) % (end - start)
+        };
+        self.select_rows((0..row_count).map(draw_rank).collect())
+    }
+
+    /// Returns the rows with the ascending `ranks` in disk order.
+    fn select_rows(&self, ranks: Vec<usize>) -> Vec<Row> {
         let mut rows = Vec::with_capacity(ranks.len());
         let (mut ranks, mut first_rank) = (ranks.into_iter().peekable(), 0);
         for (first_index, leaf) in self.rows.as_words().iterate_leaves() {

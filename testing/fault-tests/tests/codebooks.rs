@@ -424,6 +424,36 @@ fn large_collection_is_trained_in_two_levels_only_at_cluster_version_4() {
     }
 }
 
+#[test]
+fn either_replica_computes_the_sample_of_a_second_level_while_the_other_is_stalled() {
+    for stalled_index in 0..2 {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+                options.codebooks.min_split_vector_count = 0;
+            });
+            let cluster = create_collection(cluster.await, Distance::Cosine).await;
+            let hosts = cluster.list_first_shard_hosts(COLLECTION);
+            let batches = Vec::from_iter(hosts.iter().enumerate().map(|(index, host)| {
+                let failpoints = host.machine.get_failpoints();
+                match index == stalled_index {
+                    true => failpoints.hold_failpoint("node.sample_residuals"),
+                    false => failpoints.count_hits("node.sample_residuals"),
+                }
+            }));
+            let vector_reads =
+                Vec::from_iter((hosts.iter()).map(|host| {
+                    (host.machine.get_failpoints()).count_hits("node.read_large_sample")
+                }));
+            let create_vector = |id| generate_clustered_vector(id, 1.0);
+            replace_vectors(&cluster, Duration::from_secs(5), create_vector).await;
+            assert!(batches[1 - stalled_index].get_hit_count() > 0);
+            assert!(vector_reads.iter().all(|reads| reads.get_hit_count() == 0));
+            sleep(Duration::from_secs(70)).await;
+            assert_estimates(&cluster, 0.95..=1.0).await;
+        });
+    }
+}
+
 /// Has about 70,000 lists, so their ids exceed 16 bits.
 fn train_wide_codebook(params: VectorParams) -> Codebook {
     let next_id = std::cell::Cell::new(100_000);

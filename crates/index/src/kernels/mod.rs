@@ -8,6 +8,7 @@ mod max_sim;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod portable;
+mod product_tiles;
 #[cfg(test)]
 mod tests;
 #[cfg(target_arch = "x86_64")]
@@ -19,6 +20,7 @@ use liveshard_model::Distance;
 
 pub use batch::RecordBatch;
 pub use max_sim::MultiQuery;
+pub use product_tiles::TILE_LEN;
 
 /// Rotated vectors are padded to a multiple of this many dimensions.
 pub const BLOCK_DIMENSION: usize = 64;
@@ -135,6 +137,11 @@ define_kernel!(
     /// The dot product of `levels` with each of `vectors`, which consist of `i8` values.
     sum_products(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]);
     x86::sum_products_avx512, x86::sum_products_avx2, portable::sum_products
+);
+define_kernel!(
+    /// Like `sum_products`, for each of `levels`, and for concatenated `vectors`.
+    sum_product_tiles(levels: [&[i16]; TILE_LEN], vectors: &[i8], sums: &mut [[i32; TILE_LEN]]);
+    product_tiles::sum_product_tiles_avx2, product_tiles::sum_product_tiles_avx2, product_tiles::sum_product_tiles
 );
 define_kernel!(
     /// The number of `keys` that are at least `min_key`.

@@ -243,7 +243,7 @@ pub fn sum_products_avx2(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn reduce_group(group: [__m256i; 4]) -> [i32; 4] {
+pub fn reduce_group(group: [__m256i; 4]) -> [i32; 4] {
     let add_interleaved = |left, right| {
         _mm256_add_epi32(
             _mm256_unpacklo_epi32(left, right),

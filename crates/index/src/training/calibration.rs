@@ -85,7 +85,8 @@ pub async fn calibrate_codebook(
         }
     }
     let sample = &benchmark.set.sample;
-    let size_ratio = sample.collection_vector_count as f32 / sample.get_vector_count() as f32;
+    let sample_count = sample.get_vector_count().max(sample.represented_count);
+    let size_ratio = sample.collection_vector_count as f32 / sample_count as f32;
     effort.late_fraction /= (size_ratio / UNCORRECTED_SIZE_RATIO)
         .clamp(1.0, 100.0)
         .powf(0.1);
@@ -124,10 +125,7 @@ impl Benchmark {
             move |indexes| {
                 let (set, codebook, queries) = &shared;
                 let vectors: Vec<_> = indexes.map(|index| set.load_vector(index)).collect();
-                let encoded: Vec<_> = vectors
-                    .iter()
-                    .map(|vector| codebook.encode_vector(vector))
-                    .collect();
+                let encoded = codebook.encode_vectors(vectors.iter().map(Vec::as_slice));
                 vec![(
                     encoded,
                     find_best_similarities(set.space.params.distance, queries, &vectors),

@@ -5,14 +5,21 @@ use crate::kernels::compute_dot;
 
 const ITERATION_COUNT: usize = 4;
 
-/// Returns 1 to `cluster_count` concatenated centroids.
-pub fn run_kmeans(points: &[f32], dimension: usize, cluster_count: usize) -> Vec<f32> {
+/// Concatenates `cluster_count` evenly spaced points.
+pub fn seed_centroids(points: &[f32], dimension: usize, cluster_count: usize) -> Vec<f32> {
     let point_count = points.len() / dimension;
-    let get_point = |index: usize| &points[index * dimension..][..dimension];
     let mut centroids = Vec::with_capacity(cluster_count * dimension);
     for cluster in 0..cluster_count {
-        centroids.extend_from_slice(get_point(cluster * point_count / cluster_count));
+        let index = cluster * point_count / cluster_count;
+        centroids.extend_from_slice(&points[index * dimension..][..dimension]);
     }
+    centroids
+}
+
+/// Returns 1 to `cluster_count` concatenated centroids.
+pub fn run_kmeans(points: &[f32], dimension: usize, cluster_count: usize) -> Vec<f32> {
+    let get_point = |index: usize| &points[index * dimension..][..dimension];
+    let mut centroids = seed_centroids(points, dimension, cluster_count);
     for _ in 0..ITERATION_COUNT {
         let clusters = group_by_cluster(&assign_points(points, &centroids, dimension));
         centroids.clear();

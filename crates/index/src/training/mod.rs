@@ -5,6 +5,8 @@ mod jobs;
 mod kmeans;
 mod policy;
 mod principal_axes;
+mod reassignment;
+mod residuals;
 mod sample;
 mod splitting;
 
@@ -27,8 +29,9 @@ use jobs::map_chunks;
 pub use jobs::{InlineRunner, JobRunner};
 use kmeans::{assign_points, group_by_cluster, run_kmeans};
 pub use policy::{DRIFT_SAMPLE_SIZE, Distortion, is_training_due};
+pub use residuals::{ResidualEncoder, SerializedEncoder};
 pub use sample::TrainingSample;
-pub use splitting::train_split_codebook;
+pub use splitting::{SplitTraining, train_split_codebook};
 
 /// The number of vectors that one job assigns or encodes.
 const JOB_VECTOR_COUNT: usize = 1024;

@@ -15,6 +15,8 @@ pub struct TrainingSample {
     pub(super) collection_vector_count: u64,
     /// A codebook gets fewer lists if the sample is too small for these.
     pub(super) list_count: usize,
+    /// The effort is corrected as for a sample of at least this many vectors.
+    pub(super) represented_count: usize,
     pub(super) seed: u64,
     /// Empty until the first vector is pushed.
     pub(super) center: Vec<f32>,
@@ -31,6 +33,7 @@ impl TrainingSample {
             params,
             collection_vector_count: vector_count,
             list_count: choose_ideal_list_count(vector_count),
+            represented_count: 0,
             seed,
             center: Vec::new(),
             vectors: QuantizedVectors::from_vectors(&[], params.dimension),

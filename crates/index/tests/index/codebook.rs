@@ -172,3 +172,15 @@ fn zero_vectors_are_no_drift_under_their_own_cosine_codebook() {
         assert!(!codebook.has_drifted(&sample.concat()));
     }
 }
+
+#[test]
+fn vectors_get_the_same_codes_in_a_batch() {
+    for dimension in [100, 700] {
+        let dataset =
+            generate_dataset(Distribution::Clustered, Distance::Cosine, 14_000, dimension);
+        let codebook = train_on_prefix(&dataset, 14_000);
+        let vectors = dataset.vectors[..11].iter().map(Vec::as_slice);
+        let expected = Vec::from_iter(vectors.clone().map(|vector| codebook.encode_vector(vector)));
+        assert_eq!(codebook.encode_vectors(vectors), expected);
+    }
+}

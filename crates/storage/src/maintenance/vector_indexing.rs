@@ -161,10 +161,8 @@ pub(crate) async fn encode_rows(
     let vectors = column.read_vectors_in_bulk(rows).await?;
     let (rows, runtime) = (rows.to_vec(), replica.get_runtime().clone());
     let job = move || {
-        let encoded_vectors: Vec<_> = vectors
-            .iter()
-            .map(|vector| codebook.get_codebook().encode_vector(vector))
-            .collect();
+        let vectors = vectors.iter().map(|vector| &**vector);
+        let encoded_vectors = codebook.get_codebook().encode_vectors(vectors);
         Segment::new(
             PostingSegment::from_vectors(rows.into_iter().zip(&encoded_vectors)),
             &runtime,
