@@ -165,6 +165,9 @@ fn confirmed_disk_serves_after_its_witness_is_rolled_back() {
         rebooted.machine.cut_power();
         rebooted.restart_process();
         sleep(2 * GUARANTEE_TIMEOUT).await;
+        // Another node becomes the metadata leader first, because a join during an election is accepted.
+        witness.machine.cut_power();
+        sleep(Duration::from_secs(1)).await;
         joins::reboot_from_image(witness, &image);
         wait_until(RECOVERY_TIMEOUT, || witness.find_node_id().is_none()).await;
         drop((opening, copy));
