@@ -30,9 +30,10 @@ impl ShardBackoff {
         let elapsed = self.0.get_outage_duration();
         let is_recent = |node_id| {
             let status = transport.get_peer_status(node_id);
-            // After a pause of this process, `last_heard` is old although no heartbeat has failed.
             status.is_reachable
-                || (status.last_heard).map_or(elapsed, |time| time.elapsed()) < QUORUM_LOSS_DELAY
+                || (status.outage_start_time.or(status.last_heard))
+                    .map_or(elapsed, |time| time.elapsed())
+                    < QUORUM_LOSS_DELAY
         };
         let recent_count = shard
             .replicas

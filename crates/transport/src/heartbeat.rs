@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
-    Rpc, RpcError, TrafficClass,
+    Rpc, RpcError, TrafficClass, Transport,
+    heartbeat_schedule::{report_late_peer, wait_until_heartbeat_due},
     outbound::OutboundConnection,
     peer::Peer,
     reconnection::{RECONNECTION_BACKOFF, compute_attempt_interval},
@@ -22,12 +23,6 @@ use crate::{
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// With more peers, heartbeats to those that nothing waits for are spaced by `IDLE_INTERVAL_PER_PEER`
-/// per peer, up to `MAX_IDLE_INTERVAL`. See `journal/decisions/wakeups.md`.
-const MAX_SMALL_PEER_COUNT: usize = 20;
-const IDLE_INTERVAL_PER_PEER: Duration = Duration::from_millis(15);
-/// Less than half of the window in which a node must hear a majority (G7).
-const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(600);
 /// A heartbeat's timeout elapses in steps. A pause of this process consumes only one step, so it
 /// does not make the peers look silent.
 const TIMEOUT_STEP: Duration = Duration::from_millis(50);
@@ -127,7 +122,8 @@ impl Shared {
 }
 
 /// Maintains the status of `peer` until the peer is removed.
-pub(crate) async fn monitor_peer(shared: &Arc<Shared>, peer: &Arc<Peer>) {
+pub(crate) async fn monitor_peer(transport: &Transport, peer: &Arc<Peer>) {
+    let shared = &transport.0;
     // A connection that closes after it has worked is reopened once before the peer counts as down.
     // A reset is thus harmless, while the refused reconnect after a crash is detected at once.
     let (mut may_reconnect, mut backoff) = (false, RECONNECTION_BACKOFF);
@@ -135,7 +131,10 @@ pub(crate) async fn monitor_peer(shared: &Arc<Shared>, peer: &Arc<Peer>) {
         let connection = peer.get_heartbeat_connection(shared);
         let status = peer.get_status();
         let send_time = Instant::now();
-        if let Some(gauges) = exchange_heartbeat(shared, peer, &connection).await {
+        if status.is_reachable {
+            peer.state.lock().status.outage_start_time = Some(send_time - HEARTBEAT_INTERVAL);
+        }
+        if let Some(gauges) = exchange_heartbeat(transport, peer, &connection).await {
             peer.record_heartbeat(shared, send_time, gauges);
             may_reconnect = true;
             backoff.record_success();
@@ -150,37 +149,20 @@ pub(crate) async fn monitor_peer(shared: &Arc<Shared>, peer: &Arc<Peer>) {
     }
 }
 
-/// All peers are checked at the same ticks, so the thread wakes once per `HEARTBEAT_INTERVAL`.
-async fn wait_until_heartbeat_due(shared: &Shared, peer: &Peer, connection: &OutboundConnection) {
-    let tick_ms = HEARTBEAT_INTERVAL.as_millis() as u64;
-    let idle_interval = match shared.get_peer_count() {
-        ..=MAX_SMALL_PEER_COUNT => HEARTBEAT_INTERVAL,
-        peer_count => IDLE_INTERVAL_PER_PEER * peer_count as u32,
-    };
-    let idle_tick_count =
-        (idle_interval.min(MAX_IDLE_INTERVAL).as_millis() as u64).div_ceil(tick_ms);
-    for _ in 0..idle_tick_count {
-        let tick_number = shared.start_time.elapsed().as_millis() as u64 / tick_ms + 1;
-        let tick_time = shared.start_time + Duration::from_millis(tick_number * tick_ms);
-        if (timeout_at(tick_time, connection.closed.cancelled()).await).is_ok()
-            || peer.take_unconfirmed_traffic()
-            // Spreads the idle peers over the ticks.
-            || tick_number % idle_tick_count == peer.node_id.0 % idle_tick_count
-        {
-            return;
-        }
-    }
-}
-
 async fn exchange_heartbeat(
-    shared: &Shared,
+    transport: &Transport,
     peer: &Peer,
     connection: &OutboundConnection,
 ) -> Option<Gauges> {
-    let status = peer.get_status();
+    let (shared, status) = (&transport.0, peer.get_status());
     let mut call = pin!(async {
         if shared.runtime.get_cluster_version() < ClusterVersion::V5 {
             return send_heartbeat(shared, connection).await;
+        }
+        // A starting peer closes the connection of a message for which it has no handler yet.
+        if status.is_reachable {
+            let frames = std::mem::take(&mut peer.state.lock().deferred_frames);
+            (frames.into_values()).for_each(|frame| connection.send_frame(None, frame));
         }
         let heartbeat = TimedHeartbeat {
             gauges: *shared.gauges.lock(),
@@ -196,7 +178,11 @@ async fn exchange_heartbeat(
     let allowance = status.recent_round_trip_times.peak * SILENCE_ROUND_TRIP_COUNT;
     let step_count = CONNECT_STEP_COUNT
         .min(SILENCE_STEP_COUNT + allowance.div_duration_f32(TIMEOUT_STEP) as u32);
-    match wait_in_steps(call.as_mut(), step_count).await {
+    if let Some(response) = wait_in_steps(call.as_mut(), step_count / 2).await {
+        return response.ok();
+    }
+    report_late_peer(transport, peer);
+    match wait_in_steps(call.as_mut(), step_count.div_ceil(2)).await {
         Some(response) => response.ok(),
         // A silent relay is left at once, because the direct link may work.
         None if status.relay_id.is_some() => None,

@@ -13,6 +13,7 @@ mod frame;
 mod handlers;
 mod handshake;
 mod heartbeat;
+mod heartbeat_schedule;
 mod inbound;
 mod lineage;
 mod outbound;

@@ -95,7 +95,7 @@ impl OutboundConnection {
         self.sender.get_backlog()
     }
 
-    fn send_frame(&self, stream_id: Option<StreamId>, frame: Vec<u8>) {
+    pub(crate) fn send_frame(&self, stream_id: Option<StreamId>, frame: Vec<u8>) {
         match stream_id {
             Some(_) => self.sender.queue_in_stream(stream_id, frame),
             None => self.sender.send_frame(frame),

@@ -20,6 +20,7 @@ use tokio::{
 use crate::{
     Gauges, RoundTripTimes, RpcError, TrafficClass,
     handshake::{Hello, open_connection},
+    heartbeat_schedule::HeartbeatSchedule,
     outbound::OutboundConnection,
     process_token::ProcessToken,
     transport::Shared,
@@ -42,6 +43,9 @@ pub struct PeerStatus {
     /// When this node sent the latest heartbeat that the peer answered. A response that waited in
     /// a socket buffer while this node was paused therefore does not count as recent.
     pub last_heard: Option<Instant>,
+    /// While the peer is down: one `HEARTBEAT_INTERVAL` before the first heartbeat that failed. Unlike
+    /// `last_heard`, it does not depend on the time between heartbeats.
+    pub outage_start_time: Option<Instant>,
     /// When this process began to send heartbeats to the peer.
     pub monitoring_start_time: Option<Instant>,
     /// The duration of the latest answered heartbeat. Zero before the first one.
@@ -105,6 +109,9 @@ pub(crate) struct PeerState {
     pub process_token: Option<ProcessToken>,
     /// The peer's `RoundTripTimes::peak` to this node.
     pub reported_round_trip_time: Option<Duration>,
+    pub schedule: HeartbeatSchedule,
+    /// The messages of `Transport::send_with_heartbeat`, by name.
+    pub deferred_frames: BTreeMap<&'static str, Vec<u8>>,
     /// Whether a heartbeat or a connection attempt has failed on the current route.
     is_route_suspect: bool,
     connections: BTreeMap<TrafficClass, Arc<OutboundConnection>>,

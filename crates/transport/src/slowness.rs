@@ -10,7 +10,10 @@ use tokio::time::Instant;
 
 use crate::{HEARTBEAT_INTERVAL, Transport, transport::Shared};
 
-const WINDOW_SAMPLE_COUNT: u32 = 8;
+/// The mean covers about `WINDOW_DURATION`, so rare heartbeats find a slow peer no later.
+const WINDOW_DURATION: Duration = Duration::from_secs(5);
+const MIN_WINDOW_SAMPLE_COUNT: u32 = 4;
+const MAX_WINDOW_SAMPLE_COUNT: u32 = 8;
 /// Bound a sample relative to the mean, so that one stall has little effect.
 const MAX_SAMPLE_FACTOR: u32 = 4;
 const MAX_SAMPLE_MARGIN: Duration = Duration::from_millis(8);
@@ -32,7 +35,9 @@ impl RoundTripTimes {
     /// `interval` is the time since the previous sample.
     pub(crate) fn add_sample(&mut self, sample: Duration, interval: Duration) {
         let sample = sample.min(self.mean * MAX_SAMPLE_FACTOR + MAX_SAMPLE_MARGIN);
-        self.mean = (self.mean * (WINDOW_SAMPLE_COUNT - 1) + sample) / WINDOW_SAMPLE_COUNT;
+        let sample_count = (WINDOW_DURATION.div_duration_f32(interval) as u32)
+            .clamp(MIN_WINDOW_SAMPLE_COUNT, MAX_WINDOW_SAMPLE_COUNT);
+        self.mean = (self.mean * (sample_count - 1) + sample) / sample_count;
         let decay = 0.5_f64.powf(interval.div_duration_f64(PEAK_HALF_LIFE));
         self.peak = self.mean.max(self.peak.mul_f64(decay));
     }

@@ -24,6 +24,7 @@ use crate::{
     handlers::{Handlers, erase_request_handler},
     handshake::{Hello, Identity, OutdatedPeerError, open_connection},
     heartbeat::{Heartbeat, monitor_peer, send_heartbeat},
+    heartbeat_schedule::LatePeerReport,
     inbound::Acceptor,
     lineage::Lineage,
     outbound::OutboundConnection,
@@ -175,6 +176,12 @@ impl Transport {
         self.register_message_handler(move |from, lags| {
             shared.lags.record_announcement(from, lags)
         });
+        let shared = self.0.clone();
+        self.register_message_handler(move |_, LatePeerReport(node_id)| {
+            if let Some(peer) = shared.get_peer(node_id) {
+                peer.state.lock().schedule.record_report();
+            }
+        });
         let token = self.0.process_token;
         self.register_handler(move |_, FetchProcessToken| std::future::ready(token));
     }
@@ -222,7 +229,7 @@ impl Transport {
                 let (transport, peer) = (self.clone(), peer.clone());
                 shared.runtime.spawn_task_on(Executor::Control, async move {
                     tokio::join!(
-                        monitor_peer(&transport.0, &peer),
+                        monitor_peer(&transport, &peer),
                         maintain_route(&transport, &peer)
                     );
                 })
@@ -406,6 +413,16 @@ impl Transport {
     /// increases afterwards, once the peer is reachable.
     pub fn send_message<M: Message>(&self, node_id: NodeId, message: &M) {
         self.send_in_stream(node_id, None, message);
+    }
+
+    /// Like `send_message`, but `message` shares the packet of the next heartbeat, unless another of
+    /// its type replaces it first. It must be small. Requires cluster version 5.
+    pub fn send_with_heartbeat<M: Message>(&self, node_id: NodeId, message: &M) {
+        assert_eq!(M::CLASS, TrafficClass::Control);
+        if let Some(peer) = self.0.get_peer(node_id) {
+            let frame = encode_message(message).expect("message is below MAX_FRAME_BYTES");
+            peer.state.lock().deferred_frames.insert(M::NAME, frame);
+        }
     }
 
     /// Returns `None` if the peer is unknown, or if the connection of `class` has no streams.

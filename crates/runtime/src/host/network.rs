@@ -13,9 +13,11 @@ use crate::{Connection, Listener, Network, ReadHalf, WriteHalf};
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A receiver that reads nothing also counts as stalled, and that of bulk data has a low priority.
 const BULK_STALL_TIMEOUT: Duration = Duration::from_secs(30);
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(3))
-    .with_interval(Duration::from_secs(1));
+/// The idle time after which the connecting side, which waits for responses, sends a keepalive probe.
+const CONNECTED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The accepting side only releases the resources of a dead peer.
+const ACCEPTED_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// An urgent frame cannot overtake the data that the kernel has accepted.
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 
@@ -45,7 +47,7 @@ impl Network for HostNetwork {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        configure_stream(TcpStream::connect(address).await?)
+        configure_stream(TcpStream::connect(address).await?, CONNECTED_IDLE_TIMEOUT)
     }
 }
 
@@ -57,7 +59,7 @@ struct HostListener {
 #[async_trait]
 impl Listener for HostListener {
     async fn accept(&mut self) -> io::Result<Box<dyn Connection>> {
-        configure_stream(self.listener.accept().await?.0)
+        configure_stream(self.listener.accept().await?.0, ACCEPTED_IDLE_TIMEOUT)
     }
 
     fn get_local_address(&self) -> String {
@@ -65,11 +67,12 @@ impl Listener for HostListener {
     }
 }
 
-fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Connection>> {
+fn configure_stream(stream: TcpStream, idle_timeout: Duration) -> io::Result<Box<dyn Connection>> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
-    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    let keepalive = TcpKeepalive::new().with_time(idle_timeout);
+    socket.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_INTERVAL))?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     Ok(Box::new(stream))
 }

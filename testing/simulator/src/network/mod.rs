@@ -92,6 +92,7 @@ struct State {
     listeners: BTreeMap<(HostIndex, u16), mpsc::Sender<Box<dyn Connection>>>,
     pipes: Vec<(Link, Weak<Mutex<Pipe>>)>,
     sent_bytes: u64,
+    write_count: u64,
 }
 
 impl State {
@@ -150,6 +151,7 @@ impl SimulatedNetwork {
             listeners: BTreeMap::new(),
             pipes: Vec::new(),
             sent_bytes: 0,
+            write_count: 0,
         };
         Self(Arc::new(Shared {
             environment,
@@ -295,6 +297,11 @@ impl SimulatedNetwork {
     /// Returns the total size of the data that all nodes have sent.
     pub fn get_sent_bytes(&self) -> u64 {
         self.0.state.lock().sent_bytes
+    }
+
+    /// Returns the number of writes to all sockets. On a real network, each is at least one packet.
+    pub fn get_write_count(&self) -> u64 {
+        self.0.state.lock().write_count
     }
 
     /// Returns the number of connections that all nodes have tried to open.

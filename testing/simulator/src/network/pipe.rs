@@ -188,6 +188,7 @@ impl AsyncWrite for PipeWriter {
         let environment = &self.network.environment;
         environment.record_event((self.link, byte_count));
         state.sent_bytes += byte_count as u64;
+        state.write_count += 1;
         if pipe.segments.is_empty() {
             wake_task(&mut pipe.reader_waker);
         }
