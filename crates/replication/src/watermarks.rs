@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{NodeId, ReplicaId};
+use liveshard_model::{ClusterVersion, NodeId, ReplicaId};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_transport::{Message, TrafficClass, Transport};
 use liveshard_wal::{Wal, WalSequence};
@@ -75,6 +75,16 @@ struct Announcement {
 
 impl Message for Announcement {
     const NAME: &'static str = "replication.stamp";
+    const CLASS: TrafficClass = TrafficClass::Control;
+}
+
+/// Replaces `Announcement` for a peer that has accepted an earlier watermark of the same process. It
+/// has no response, and shares the packet of a heartbeat. Cluster version 5.
+#[derive(Serialize, Deserialize)]
+struct WatermarkUpdate(WalWatermark);
+
+impl Message for WatermarkUpdate {
+    const NAME: &'static str = "replication.watermark_update";
     const CLASS: TrafficClass = TrafficClass::Control;
 }
 
@@ -205,6 +215,10 @@ impl WatermarkTracker {
         transport.register_message_handler(move |from, message| {
             receiver.handle_announcement(from, message)
         });
+        let receiver = watermarks.clone();
+        transport.register_message_handler(move |from, WatermarkUpdate(watermark)| {
+            receiver.accept_watermark(from, watermark);
+        });
         runtime
             .spawn_task(watermarks.clone().save_changes(runtime.clone(), file))
             .detach();
@@ -282,29 +296,33 @@ impl WatermarkTracker {
     ) {
         let watermark = self.get_own_watermark();
         let needs_responses = is_audit && has_recovering_replica();
+        let has_updates = self.transport.get_runtime().get_cluster_version() >= ClusterVersion::V5;
         let mut recipients = self.transport.list_peers();
         let mut verification = self.verification.lock();
         recipients.retain(|&node_id| {
+            let is_confirmed = verification.confirming_peers.contains(&node_id);
+            let is_update = has_updates && is_confirmed && !needs_responses;
             let delivery = Delivery {
                 durable_sequence: watermark.durable_sequence,
                 connection_generation: self
                     .transport
                     .get_peer_status(node_id)
                     .connection_generation,
-                is_accepted: false,
+                is_accepted: is_update,
             };
             let is_informed = verification.deliveries.get(&node_id).is_some_and(|last| {
                 last.is_accepted
                     && last.durable_sequence == delivery.durable_sequence
                     && last.connection_generation == delivery.connection_generation
             });
-            let is_due = needs_responses
-                || (is_audit && !is_informed)
-                || !verification.confirming_peers.contains(&node_id);
+            let is_due = needs_responses || (is_audit && !is_informed) || !is_confirmed;
             if is_due {
                 verification.deliveries.insert(node_id, delivery);
             }
-            is_due
+            if is_due && is_update {
+                (self.transport).send_with_heartbeat(node_id, &WatermarkUpdate(watermark));
+            }
+            is_due && !is_update
         });
         drop(verification);
         let announcement = Announcement {
