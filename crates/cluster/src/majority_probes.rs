@@ -3,21 +3,23 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use itertools::Itertools;
 use liveshard_model::{MapVersion, NodeId};
-use liveshard_transport::{Rpc, TrafficClass, Transport};
+use liveshard_transport::{Gauges, Rpc, RpcError, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Notify, oneshot},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use crate::{Membership, map_store::MapStore};
 
-/// A round asks a bare majority first, and the other nodes after this delay.
-const HEDGE_DELAY: Duration = Duration::from_millis(5);
+/// A round first asks a bare majority, and one spare peer per this many.
+const PEER_COUNT_PER_SPARE: usize = 8;
+/// It asks the other nodes once none has answered for this delay plus a round trip.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 /// Rounds start 1 ms apart per this many probed peers, which bounds the rate of heartbeats.
 const PEER_COUNT_PER_MS: usize = 3;
@@ -50,6 +52,9 @@ pub(crate) struct Responders {
     newest_map: (MapVersion, NodeId),
 }
 
+/// The unanswered heartbeats of one round.
+type ProbeCalls<'a> = FuturesUnordered<BoxFuture<'a, (NodeId, Result<Gauges, RpcError>)>>;
+
 #[derive(Default)]
 pub(crate) struct MajorityProbes {
     /// The requests that the next round confirms. A failed round drops them.
@@ -78,7 +83,8 @@ pub(crate) async fn run_majority_probes(membership: Arc<Membership>) {
         (membership.runtime)
             .pass_failpoint("cluster.probe_majority")
             .await;
-        let round = timeout(ROUND_TIMEOUT, probe_majority(&membership)).await;
+        let mut calls = ProbeCalls::new();
+        let round = timeout(ROUND_TIMEOUT, probe_majority(&membership, &mut calls)).await;
         let Some(responders) = round.ok().flatten().map(Arc::new) else {
             continue;
         };
@@ -87,6 +93,8 @@ pub(crate) async fn run_majority_probes(membership: Arc<Membership>) {
         }
         let interval = compute_round_interval(responders.node_ids.len() - 1);
         if !interval.is_zero() {
+            // A call that is dropped costs a cancellation and a heartbeat.
+            let _ = timeout_at(start_time + interval, calls.count()).await;
             sleep_until(start_time + interval).await;
         }
     }
@@ -98,17 +106,22 @@ pub(crate) fn compute_round_interval(peer_count: usize) -> Duration {
 }
 
 /// Returns `None` if the responders are no majority.
-async fn probe_majority(membership: &Membership) -> Option<Responders> {
+async fn probe_majority<'a>(
+    membership: &'a Membership,
+    calls: &mut ProbeCalls<'a>,
+) -> Option<Responders> {
     let (map, transport) = (membership.load_map(), &membership.transport);
     // The uncounted nodes may count in a newer map.
-    let peer_ids = (map.nodes.keys().copied())
+    let mut peer_ids = (map.nodes.keys().copied())
         .filter(|&node_id| node_id != membership.node_id)
         .sorted_by_cached_key(|&node_id| {
             let status = transport.get_peer_status(node_id);
             (
                 !map.is_node_counted(node_id),
                 !status.is_reachable,
-                status.round_trip_time,
+                status
+                    .round_trip_time
+                    .max(status.recent_round_trip_times.peak),
             )
         });
     let counted_ids = map
@@ -117,21 +130,31 @@ async fn probe_majority(membership: &Membership) -> Option<Responders> {
         .filter(|&&node_id| map.is_node_counted(node_id));
     let required_count =
         counted_ids.count() / 2 + usize::from(!map.is_node_counted(membership.node_id));
-    let probes = peer_ids.enumerate().map(|(index, node_id)| async move {
-        if index >= required_count {
-            sleep(HEDGE_DELAY).await;
-        }
-        let gauges = transport.probe_peer(node_id).await.ok()?;
-        Some((gauges.map_version, node_id))
-    });
-    let mut responses = FuturesUnordered::from_iter(probes).filter_map(std::future::ready);
+    let probe_peer = |id| (transport.probe_peer(id).map(move |result| (id, result))).boxed();
+    let mut hedge_delay = MIN_HEDGE_DELAY;
+    for node_id in (peer_ids.by_ref()).take(required_count + required_count / PEER_COUNT_PER_SPARE)
+    {
+        let status = transport.get_peer_status(node_id);
+        hedge_delay = MIN_HEDGE_DELAY + status.recent_round_trip_times.mean;
+        calls.push(probe_peer(node_id));
+    }
     let mut responders = Responders {
         node_ids: BTreeSet::from([membership.node_id]),
         newest_map: (map.version, membership.node_id),
     };
     while !is_majority(membership, &responders).await {
-        let (version, node_id) = responses.next().await?;
-        responders.newest_map = responders.newest_map.max((version, node_id));
+        let (gauges, node_id) = loop {
+            let response = match peer_ids.len() {
+                0 => Some(calls.next().await?),
+                _ => timeout(hedge_delay, calls.next()).await.unwrap_or_default(),
+            };
+            match response {
+                Some((node_id, Ok(gauges))) => break (gauges, node_id),
+                Some((_, Err(_))) => calls.extend(peer_ids.next().map(probe_peer)),
+                None => calls.extend(peer_ids.by_ref().map(probe_peer)),
+            }
+        };
+        responders.newest_map = responders.newest_map.max((gauges.map_version, node_id));
         responders.node_ids.insert(node_id);
     }
     // This node may have received a newer map during the round.
