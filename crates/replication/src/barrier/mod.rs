@@ -6,6 +6,7 @@
 //! flight asks one peer instead of every leader. See `journal/decisions/read-barrier.md`.
 
 mod peer_queue;
+mod retry_delay;
 mod slot;
 mod table;
 
@@ -32,8 +33,7 @@ use crate::{
     watermarks::{WalWatermark, WatermarkTracker},
 };
 
-/// After this delay without an answer, a read asks every voter. The delay doubles per attempt.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// The delay between the attempts of a read doubles up to this limit.
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(80);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -127,7 +127,7 @@ impl ReadBarrier {
         deadline: Instant,
     ) -> Vec<Result<u64, BarrierError>> {
         let mut read = Read::new(replica_ids);
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut retry_delay = self.0.table.lock().retry_delay.get_delay();
         // The queries of a retry wait behind the earlier ones, whose answers may suffice.
         let mut attempts = FuturesUnordered::new();
         loop {

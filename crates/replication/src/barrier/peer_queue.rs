@@ -7,7 +7,7 @@ use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration}
 use liveshard_model::NodeId;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{MIN_RETRY_DELAY, Query, Ticket};
+use super::{Query, Ticket, retry_delay::RetryDelay};
 
 /// Queries wait for the previous response. Beside a slow peer that would add up to a round trip to
 /// each read, so they wait only for this fraction of its latency, and at least for the interval.
@@ -36,8 +36,8 @@ pub(super) struct PeerQueue {
     pub last_ticket: Ticket,
     pub latches: Vec<Latch>,
     in_flight: VecDeque<InFlightRequest>,
-    /// The send time of the oldest request that is not followed by an answered one.
-    wait_start_time: Option<Instant>,
+    /// When the oldest request that is not followed by an answered one becomes overdue.
+    overdue_time: Option<Instant>,
     /// Set by the first query after a response or after `take_response_timeout`.
     silence_start_time: Option<Instant>,
     /// The mean latency of the responses, and the time of the last one.
@@ -53,6 +53,7 @@ pub(super) struct OutgoingRequest {
 struct InFlightRequest {
     ticket: Ticket,
     send_time: Instant,
+    overdue_time: Instant,
     latches: Vec<Latch>,
 }
 
@@ -75,7 +76,7 @@ impl PeerQueue {
     }
 
     pub fn find_overdue_duration(&self, now: Instant) -> Option<Duration> {
-        now.checked_duration_since(self.wait_start_time? + MIN_RETRY_DELAY)
+        now.checked_duration_since(self.overdue_time?)
     }
 
     /// Zero for a peer that has never answered.
@@ -100,7 +101,12 @@ impl PeerQueue {
     }
 
     /// Returns the queued queries under the new `ticket`, if they should be sent now.
-    pub fn take_request(&mut self, ticket: Ticket, now: Instant) -> Option<OutgoingRequest> {
+    pub fn take_request(
+        &mut self,
+        ticket: Ticket,
+        now: Instant,
+        retry_delay: &RetryDelay,
+    ) -> Option<OutgoingRequest> {
         if self.queries.is_empty() {
             return None;
         }
@@ -112,13 +118,15 @@ impl PeerQueue {
         {
             return None;
         }
+        let overdue_time = now + retry_delay.get_delay();
         self.in_flight.push_back(InFlightRequest {
             ticket,
             send_time: now,
+            overdue_time,
             latches: std::mem::take(&mut self.latches),
         });
         self.last_ticket = ticket;
-        self.wait_start_time.get_or_insert(now);
+        self.overdue_time.get_or_insert(overdue_time);
         let next_queries = Vec::with_capacity(self.queries.len());
         Some(OutgoingRequest {
             node_id: self.node_id,
@@ -133,7 +141,12 @@ impl PeerQueue {
     }
 
     /// Returns the latches of the request with `ticket` and of earlier, lost requests.
-    pub fn take_latches(&mut self, ticket: Ticket, now: Instant) -> Vec<Latch> {
+    pub fn take_latches(
+        &mut self,
+        ticket: Ticket,
+        now: Instant,
+        retry_delay: &mut RetryDelay,
+    ) -> Vec<Latch> {
         self.silence_start_time = None;
         let mut latches = Vec::new();
         while let Some(mut request) = self
@@ -144,11 +157,12 @@ impl PeerQueue {
                 let sum = self.estimate_latency(now) * (WINDOW_RESPONSE_COUNT - 1);
                 let mean = (sum + (now - request.send_time)) / WINDOW_RESPONSE_COUNT;
                 self.latency = Some((mean, now));
+                retry_delay.record_latency(now - request.send_time);
             }
             request.latches.append(&mut latches);
             latches = request.latches;
         }
-        self.wait_start_time = self.in_flight.front().map(|request| request.send_time);
+        self.overdue_time = self.in_flight.front().map(|request| request.overdue_time);
         latches
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::{
     Query,
     peer_queue::{Latch, OutgoingRequest, PeerQueue},
+    retry_delay::RetryDelay,
     slot::{PublishedState, Slot},
 };
 use crate::BarrierError;
@@ -74,6 +75,7 @@ pub(super) struct Table {
     peers: Vec<PeerQueue>,
     peer_indexes: BTreeMap<NodeId, usize>,
     attempt: Attempt,
+    pub retry_delay: RetryDelay,
     /// How many further reads substitute no follower for a leader.
     backoff_read_count: u32,
 }
@@ -137,7 +139,7 @@ impl Table {
         let peer = &mut self.peers[*self.peer_indexes.get(&node_id)?];
         peer.abandon_requests();
         self.last_ticket += 1;
-        peer.take_request(self.last_ticket, Instant::now())
+        peer.take_request(self.last_ticket, Instant::now(), &self.retry_delay)
     }
 
     /// Returns whether `read` is complete.
@@ -221,7 +223,7 @@ impl Table {
         }
         let peer_indexes = attempt.asked_peer_indexes.drain(..);
         peer_indexes
-            .filter_map(|index| peers[index].take_request(self.last_ticket, now))
+            .filter_map(|index| peers[index].take_request(self.last_ticket, now, &self.retry_delay))
             .collect()
     }
 
@@ -243,8 +245,8 @@ impl Table {
         self.last_ticket += 1;
         let now = Instant::now();
         (
-            peer.take_latches(ticket, now),
-            peer.take_request(self.last_ticket, now),
+            peer.take_latches(ticket, now, &mut self.retry_delay),
+            peer.take_request(self.last_ticket, now, &self.retry_delay),
         )
     }
 }

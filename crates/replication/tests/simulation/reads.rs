@@ -258,6 +258,29 @@ fn a_barrier_avoids_a_slow_voter_and_tries_it_again_later() {
     }
 }
 
+/// Each read waits for up to two round trips of 4 ms.
+#[test]
+fn continuous_reads_on_a_slow_network_ask_one_peer() {
+    for reader_index in [0, 1] {
+        run_cluster_test(3, 3, async |cluster| {
+            let network = cluster.simulation.get_network();
+            network.set_latency_ms(2..=2);
+            let count_socket_writes = async |read_count| {
+                let initial_count = network.get_write_count();
+                let reads = (0..read_count).map(async |index| {
+                    sleep(Duration::from_millis(index)).await;
+                    assert_eq!(cluster.read_values(reader_index).await, Ok(vec![]));
+                });
+                tokio::join!(join_all(reads), sleep(Duration::from_secs(1)));
+                network.get_write_count() - initial_count
+            };
+            count_socket_writes(1000).await;
+            let write_count = count_socket_writes(1000).await - count_socket_writes(0).await;
+            assert!(write_count < 2 * 260, "{write_count}");
+        });
+    }
+}
+
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
 
 /// Leaves node 0 with one live peer, which is `SLOW_ROUND_TRIP` away.
