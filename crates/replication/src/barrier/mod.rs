@@ -5,6 +5,7 @@
 //! so they wait for neither a failover nor a handover, and a read of many groups without writes in
 //! flight asks one peer instead of every leader. See `journal/decisions/read-barrier.md`.
 
+mod pacing;
 mod peer_queue;
 mod retry_delay;
 mod slot;
@@ -127,7 +128,7 @@ impl ReadBarrier {
         deadline: Instant,
     ) -> Vec<Result<u64, BarrierError>> {
         let mut read = Read::new(replica_ids);
-        let mut retry_delay = self.0.table.lock().retry_delay.get_delay();
+        let mut retry_delay = self.0.table.lock().retry_delay.get_read_delay();
         // The queries of a retry wait behind the earlier ones, whose answers may suffice.
         let mut attempts = FuturesUnordered::new();
         loop {
@@ -185,6 +186,14 @@ impl ReadBarrier {
         self.0.transport.send_message(node_id, &request);
     }
 
+    async fn send_paced_request(self, node_id: NodeId, send_time: Instant) {
+        sleep_until(send_time).await;
+        let request = self.0.table.lock().take_request(node_id);
+        if let Some(request) = request {
+            self.send_request(request);
+        }
+    }
+
     fn answer_request(&self, request: BarrierRequest) -> BarrierResponse {
         let mut answers = Vec::with_capacity(request.queries.len());
         let table = self.0.table.lock();
@@ -209,12 +218,19 @@ impl ReadBarrier {
         {
             return;
         }
+        let round_trip_times = (self.0.transport.get_peer_status(from)).recent_round_trip_times;
         let mut table = self.0.table.lock();
         table.record_answers(response.ticket, &response.answers);
-        let (latches, next_request) = table.complete_request(from, response.ticket);
+        let (latches, resume_time) =
+            table.complete_request(from, response.ticket, round_trip_times.mean);
+        let next_request = table.take_request(from);
         drop(table);
         if let Some(request) = next_request {
             self.send_request(request);
+        }
+        if let Some(time) = resume_time {
+            let send = self.clone().send_paced_request(from, time);
+            self.0.transport.get_runtime().spawn_task(send).detach();
         }
         // The woken readers lock the table, so it is released first.
         drop(latches);

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration}
 use liveshard_model::NodeId;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{Query, Ticket, retry_delay::RetryDelay};
+use super::{Query, Ticket, pacing::RequestPacer, retry_delay::RetryDelay};
 
 /// Queries wait for the previous response. Beside a slow peer that would add up to a round trip to
 /// each read, so they wait only for this fraction of its latency, and at least for the interval.
@@ -40,6 +40,9 @@ pub(super) struct PeerQueue {
     overdue_time: Option<Instant>,
     /// Set by the first query after a response or after `take_response_timeout`.
     silence_start_time: Option<Instant>,
+    pacer: RequestPacer,
+    /// The queries that were queued when the last response arrived wait until this time.
+    pub resume_time: Option<Instant>,
     /// The mean latency of the responses, and the time of the last one.
     latency: Option<(Duration, Instant)>,
 }
@@ -107,7 +110,7 @@ impl PeerQueue {
         now: Instant,
         retry_delay: &RetryDelay,
     ) -> Option<OutgoingRequest> {
-        if self.queries.is_empty() {
+        if self.queries.is_empty() || self.resume_time.is_some_and(|time| now < time) {
             return None;
         }
         self.silence_start_time.get_or_insert(now);
@@ -145,9 +148,10 @@ impl PeerQueue {
         &mut self,
         ticket: Ticket,
         now: Instant,
+        round_trip_time: Duration,
         retry_delay: &mut RetryDelay,
     ) -> Vec<Latch> {
-        self.silence_start_time = None;
+        (self.silence_start_time, self.resume_time) = (None, None);
         let mut latches = Vec::new();
         while let Some(mut request) = self
             .in_flight
@@ -157,7 +161,12 @@ impl PeerQueue {
                 let sum = self.estimate_latency(now) * (WINDOW_RESPONSE_COUNT - 1);
                 let mean = (sum + (now - request.send_time)) / WINDOW_RESPONSE_COUNT;
                 self.latency = Some((mean, now));
-                retry_delay.record_latency(now - request.send_time);
+                let resume_time = self
+                    .pacer
+                    .charge_request(request.send_time, round_trip_time);
+                self.resume_time =
+                    (resume_time > now && !self.queries.is_empty()).then_some(resume_time);
+                retry_delay.record_latency(now - request.send_time, resume_time - now);
             }
             request.latches.append(&mut latches);
             latches = request.latches;

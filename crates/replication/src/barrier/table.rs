@@ -136,9 +136,14 @@ impl Table {
 
     /// Returns the queries that have waited for a response which may never arrive.
     pub fn abandon_requests(&mut self, node_id: NodeId) -> Option<OutgoingRequest> {
-        let peer = &mut self.peers[*self.peer_indexes.get(&node_id)?];
-        peer.abandon_requests();
+        self.peers[*self.peer_indexes.get(&node_id)?].abandon_requests();
+        self.take_request(node_id)
+    }
+
+    /// Returns the queries that are queued for `node_id`, if they should be sent now.
+    pub fn take_request(&mut self, node_id: NodeId) -> Option<OutgoingRequest> {
         self.last_ticket += 1;
+        let peer = &mut self.peers[self.peer_indexes[&node_id]];
         peer.take_request(self.last_ticket, Instant::now(), &self.retry_delay)
     }
 
@@ -235,19 +240,21 @@ impl Table {
         }
     }
 
-    /// Returns the latches of the answered request, and the request that was queued behind it.
+    /// Returns the latches of the answered request, and the time until which the next one must wait.
     pub fn complete_request(
         &mut self,
         node_id: NodeId,
         ticket: Ticket,
-    ) -> (Vec<Latch>, Option<OutgoingRequest>) {
+        round_trip_time: Duration,
+    ) -> (Vec<Latch>, Option<Instant>) {
         let peer = &mut self.peers[self.peer_indexes[&node_id]];
-        self.last_ticket += 1;
-        let now = Instant::now();
-        (
-            peer.take_latches(ticket, now, &mut self.retry_delay),
-            peer.take_request(self.last_ticket, now, &self.retry_delay),
-        )
+        let latches = peer.take_latches(
+            ticket,
+            Instant::now(),
+            round_trip_time,
+            &mut self.retry_delay,
+        );
+        (latches, peer.resume_time)
     }
 }
 

@@ -258,9 +258,9 @@ fn a_barrier_avoids_a_slow_voter_and_tries_it_again_later() {
     }
 }
 
-/// Each read waits for up to two round trips of 4 ms.
+/// Without pacing, round trips of 4 ms give 250 requests per second.
 #[test]
-fn continuous_reads_on_a_slow_network_ask_one_peer() {
+fn continuous_reads_on_a_slow_network_ask_one_peer_every_8_ms() {
     for reader_index in [0, 1] {
         run_cluster_test(3, 3, async |cluster| {
             let network = cluster.simulation.get_network();
@@ -269,14 +269,16 @@ fn continuous_reads_on_a_slow_network_ask_one_peer() {
                 let initial_count = network.get_write_count();
                 let reads = (0..read_count).map(async |index| {
                     sleep(Duration::from_millis(index)).await;
+                    let start_time = Instant::now();
                     assert_eq!(cluster.read_values(reader_index).await, Ok(vec![]));
+                    assert!(start_time.elapsed() <= Duration::from_millis(20));
                 });
                 tokio::join!(join_all(reads), sleep(Duration::from_secs(1)));
                 network.get_write_count() - initial_count
             };
             count_socket_writes(1000).await;
             let write_count = count_socket_writes(1000).await - count_socket_writes(0).await;
-            assert!(write_count < 2 * 260, "{write_count}");
+            assert!(write_count < 2 * 140, "{write_count}");
         });
     }
 }
