@@ -447,6 +447,13 @@ impl Transport {
         }
     }
 
+    /// Starts the handshakes of the connection of `class`, unless it exists or the peer is not reachable.
+    pub fn open_connection(&self, node_id: NodeId, class: TrafficClass) {
+        if self.get_peer_status(node_id).is_reachable {
+            drop(self.get_connection(node_id, class, false));
+        }
+    }
+
     fn get_connection(
         &self,
         node_id: NodeId,

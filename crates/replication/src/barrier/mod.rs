@@ -101,7 +101,14 @@ impl ReadBarrier {
 
     /// With `None`, the local replica `member` neither asks nor answers.
     pub fn publish_state(&self, member: Member, state: Option<PublishedState>) {
-        let has_leadership_changed = self.0.table.lock().set_state(member, state);
+        let mut table = self.0.table.lock();
+        let has_leadership_changed = table.set_state(member, state);
+        let new_peer_ids = std::mem::take(&mut table.new_peer_ids);
+        drop(table);
+        // The first read of a replica is often a hedge or a retry, which must wait for no handshake.
+        for node_id in new_peer_ids {
+            (self.0.transport).open_connection(node_id, BarrierRequest::CLASS);
+        }
         if has_leadership_changed {
             self.0.leadership_changed.notify_waiters();
         }

@@ -74,6 +74,8 @@ pub(super) struct Table {
     /// One queue for each node that has shared a group with this one.
     peers: Vec<PeerQueue>,
     peer_indexes: BTreeMap<NodeId, usize>,
+    /// The nodes whose queues `set_state` has added.
+    pub new_peer_ids: Vec<NodeId>,
     attempt: Attempt,
     pub retry_delay: RetryDelay,
     /// How many further reads substitute no follower for a leader.
@@ -104,6 +106,7 @@ impl Table {
         slot.rebuild_routes(|node_id| {
             *self.peer_indexes.entry(node_id).or_insert_with(|| {
                 self.peers.push(PeerQueue::new(node_id));
+                self.new_peer_ids.push(node_id);
                 self.peers.len() - 1
             })
         });
