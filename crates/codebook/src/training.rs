@@ -331,23 +331,28 @@ async fn train_in_two_levels(
     sample: TrainingSample,
 ) -> CollectionResult<Codebook> {
     let (runtime, runner) = (&manager.runtime, BackgroundRunner(&manager.runtime));
+    let start_time = Instant::now();
     let mut training = SplitTraining::from_sample(sample, &runner).await;
+    tracing::info!(collection_id = %collection.id, vector_name, duration = ?start_time.elapsed(), "trained the first level of a codebook");
     let max_bytes = training.get_memory_bytes() as u64;
     let min_bytes = max_bytes.min(runtime.get_available_memory_bytes() / 8);
     let memory = runtime
         .get_memory_account()
         .borrow_bytes(min_bytes, max_bytes);
     training.limit_memory(memory.get_byte_count() as usize);
-    if runtime.get_cluster_version() < ClusterVersion::V5 {
+    let start_time = Instant::now();
+    let sample = if runtime.get_cluster_version() < ClusterVersion::V5 {
         let sample_count = training.get_vector_count();
         let vectors = stream_large_sample(manager, collection, vector_name, sample_count);
         let batches = training.encode_batches(vectors, &runner);
-        return training.train_lists(batches, &runner).await;
-    }
-    let sampler = ResidualSampler::new(manager, collection, vector_name, vector_count, &training);
-    let sampler = sampler.await;
-    let batches = sampler.stream_batches();
-    Ok(training.train_lists(batches, &runner).await?)
+        training.collect_sample(batches).await?
+    } else {
+        let sampler =
+            ResidualSampler::new(manager, collection, vector_name, vector_count, &training).await;
+        training.collect_sample(sampler.stream_batches()).await?
+    };
+    tracing::info!(collection_id = %collection.id, vector_name, sample_count = sample.get_vector_count(), duration = ?start_time.elapsed(), "sampled the second level of a codebook");
+    Ok(training.train_lists(sample, &runner).await)
 }
 
 async fn replace_codebook(

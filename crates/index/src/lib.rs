@@ -38,8 +38,8 @@ pub use search::{
 };
 pub use segment::PostingSegment;
 pub use training::{
-    DRIFT_SAMPLE_SIZE, InlineRunner, JobRunner, ResidualEncoder, SerializedEncoder, SplitTraining,
-    TrainingSample, is_training_due, train_codebook, train_split_codebook,
+    DRIFT_SAMPLE_SIZE, InlineRunner, JobRunner, ResidualEncoder, ResidualSample, SerializedEncoder,
+    SplitTraining, TrainingSample, is_training_due, train_codebook, train_split_codebook,
 };
 
 // Arrays are stored in their in-memory form.

@@ -29,7 +29,7 @@ use jobs::map_chunks;
 pub use jobs::{InlineRunner, JobRunner};
 use kmeans::{assign_points, group_by_cluster, run_kmeans};
 pub use policy::{DRIFT_SAMPLE_SIZE, Distortion, is_training_due};
-pub use residuals::{ResidualEncoder, SerializedEncoder};
+pub use residuals::{ResidualEncoder, ResidualSample, SerializedEncoder};
 pub use sample::TrainingSample;
 pub use splitting::{SplitTraining, train_split_codebook};
 

@@ -99,9 +99,10 @@ impl ResidualEncoder {
     }
 }
 
-pub(super) struct ResidualSample {
-    pub encoder: ResidualEncoder,
-    pub records: Vec<u8>,
+/// Concatenated records.
+pub struct ResidualSample {
+    pub(super) encoder: ResidualEncoder,
+    pub(super) records: Vec<u8>,
 }
 
 impl ResidualSample {
@@ -109,11 +110,11 @@ impl ResidualSample {
         self.records.len() / self.encoder.get_record_bytes()
     }
 
-    pub fn get_dimension(&self) -> usize {
+    pub(super) fn get_dimension(&self) -> usize {
         self.encoder.coarse.space.get_padded_dimension()
     }
 
-    pub fn get_partition_count(&self) -> usize {
+    pub(super) fn get_partition_count(&self) -> usize {
         self.encoder.coarse.get_list_count()
     }
 
@@ -125,23 +126,23 @@ impl ResidualSample {
     }
 
     /// Yields the nearest partition first.
-    pub fn iterate_partitions(&self, index: u32) -> impl Iterator<Item = usize> {
+    pub(super) fn iterate_partitions(&self, index: u32) -> impl Iterator<Item = usize> {
         let ids = self.split_record(index).0.as_chunks().0;
         ids.iter().map(|&id| u16::from_le_bytes(id).into())
     }
 
-    pub fn get_partition(&self, index: u32) -> usize {
+    pub(super) fn get_partition(&self, index: u32) -> usize {
         (self.iterate_partitions(index).next()).expect("a record has at least four partitions")
     }
 
-    pub fn decode_residual(&self, index: u32) -> Vec<f32> {
+    pub(super) fn decode_residual(&self, index: u32) -> Vec<f32> {
         let (sign_plane, refinement) =
             (self.split_record(index).1).split_at(self.get_dimension() / 8);
         decode_refined_code(sign_plane, refinement)
     }
 
     /// Returns the concatenated residuals at `indexes`.
-    pub fn decode_residuals(&self, indexes: &[u32]) -> Vec<f32> {
+    pub(super) fn decode_residuals(&self, indexes: &[u32]) -> Vec<f32> {
         let mut residuals = Vec::with_capacity(indexes.len() * self.get_dimension());
         for &index in indexes {
             residuals.extend(self.decode_residual(index));
@@ -149,7 +150,7 @@ impl ResidualSample {
         residuals
     }
 
-    pub fn decode_point(&self, index: u32) -> Vec<f32> {
+    pub(super) fn decode_point(&self, index: u32) -> Vec<f32> {
         let centroids = &self.encoder.coarse.table.lists.vectors;
         let mut point = self.decode_residual(index);
         centroids.add_vector(self.get_partition(index), &mut point);
@@ -157,7 +158,7 @@ impl ResidualSample {
     }
 
     /// Returns the indexes of each partition's vectors, in parts of at most `max_len`.
-    pub fn group_by_partition(&self, max_len: usize) -> Vec<Vec<u32>> {
+    pub(super) fn group_by_partition(&self, max_len: usize) -> Vec<Vec<u32>> {
         let mut parts = vec![Vec::new(); self.get_partition_count()];
         let mut full_parts = Vec::new();
         for index in 0..self.get_vector_count() as u32 {

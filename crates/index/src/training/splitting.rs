@@ -123,20 +123,14 @@ impl SplitTraining {
         (batches.map_ok(start_job)).try_buffered(MAX_CONCURRENT_JOB_COUNT)
     }
 
-    /// Trains the second level on `batches` of records from `get_encoder`. It drops the stream as soon as
-    /// it has `get_vector_count` records.
-    pub async fn train_lists<Error>(
-        &self,
-        batches: impl Stream<Item = Result<impl Deref<Target = [u8]>, Error>>,
-        runner: &impl JobRunner,
-    ) -> Result<Codebook, Error> {
-        let sample = Arc::new(self.collect_sample(batches).await?);
+    /// Trains the second level.
+    pub async fn train_lists(self, sample: ResidualSample, runner: &impl JobRunner) -> Codebook {
+        let sample = Arc::new(sample);
         let mut groups = split_partitions(&sample, runner).await;
         for candidate_count in CANDIDATE_COUNTS {
             groups = reassign_points(&sample, groups, candidate_count, runner).await;
         }
-        let (coarse, held_out_vectors) =
-            (self.encoder.coarse.clone(), self.held_out_vectors.clone());
+        let (coarse, held_out_vectors) = (self.encoder.coarse, self.held_out_vectors);
         let build_codebook = move || {
             drop(sample);
             let list_count: usize = groups.iter().map(|group| group.centroids.len()).sum();
@@ -156,10 +150,11 @@ impl SplitTraining {
                 ..codebook
             }
         };
-        Ok(runner.run_job(build_codebook).await)
+        runner.run_job(build_codebook).await
     }
 
-    async fn collect_sample<Error>(
+    /// Drops `batches` as soon as they have yielded `get_vector_count` records of `get_encoder`.
+    pub async fn collect_sample<Error>(
         &self,
         batches: impl Stream<Item = Result<impl Deref<Target = [u8]>, Error>>,
     ) -> Result<ResidualSample, Error> {
@@ -192,7 +187,8 @@ where
     let mut training = SplitTraining::from_sample(sample, runner).await;
     training.limit_memory(available_bytes);
     let batches = training.encode_batches(stream_vectors(training.vector_count), runner);
-    training.train_lists(batches, runner).await
+    let sample = training.collect_sample(batches).await?;
+    Ok(training.train_lists(sample, runner).await)
 }
 
 async fn split_partitions(sample: &Arc<ResidualSample>, runner: &impl JobRunner) -> Vec<Group> {
