@@ -2,7 +2,8 @@
 //! everything in the backup store. See `journal/decisions/cluster-clock.md`.
 //!
 //! Each clock is held as its offset from this node's monotonic clock, so a jump of one wall clock
-//! changes no other sample.
+//! changes no other sample. An even number of clocks can be tied. The time that a node has last
+//! confirmed then decides, and without one the cluster's time is unknown.
 
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{Cluster, Membership};
@@ -24,8 +25,13 @@ const MAX_PEER_COUNT: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A read starts a round in the background if the last one is this old.
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// A read waits for a round if the last one is this old.
+/// A peer's call starts a round if the last one is this old, which renews `State::confirmed_median`.
+const PASSIVE_ROUND_INTERVAL: Duration = Duration::from_secs(20);
+/// A read waits for a round if the last one is this old. A confirmed time expires at the same age.
 const MAX_ROUND_AGE: Duration = Duration::from_secs(60);
+/// How long reads wait for the end of a new tie. It outlasts two further rounds.
+const TIE_TIMEOUT: Duration = Duration::from_secs(3);
+const TIE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Outlasts the reconnection of a restarted node.
 const FIRST_ROUND_BACKOFF: Backoff = Backoff::for_foreground().with_timeout(Duration::from_secs(5));
 /// The resolution of a reading.
@@ -35,7 +41,7 @@ const DRIFT_DIVISOR: u32 = 5000;
 /// Two offsets within this difference agree.
 const MAX_AGREEMENT_ERROR: Duration = Duration::from_millis(100);
 /// A larger change of an offset is a jump.
-const MAX_STEP: Duration = Duration::from_secs(5);
+pub const MAX_CLOCK_STEP: Duration = Duration::from_secs(5);
 
 /// A wall-clock time minus the time since `ClusterClock::start_instant`, in nanoseconds.
 type Offset = i128;
@@ -57,6 +63,7 @@ struct ClockReading {
     unix_time: Duration,
     /// The time since `Sample::stable_instant`.
     stable_duration: Duration,
+    confirmed_correction: Option<Offset>,
 }
 
 impl Rpc for ReadClock {
@@ -73,6 +80,8 @@ struct Sample {
     instant: Instant,
     /// When the clock's process started, or the clock last jumped or differed from the median.
     stable_instant: Option<Instant>,
+    /// The `State::confirmed_median` of the clock's node minus the clock's offset.
+    confirmed_correction: Option<Offset>,
 }
 
 impl Sample {
@@ -104,13 +113,46 @@ impl Sample {
         compute_difference(offset.clamp(self.min_offset, self.max_offset), offset)
             <= MAX_AGREEMENT_ERROR
     }
+
+    /// Returns the distance from the range of `other`, after `correction` has been added to that.
+    fn compute_distance(self, other: Self, correction: Offset) -> Duration {
+        let min_offset = self.min_offset.max(other.min_offset + correction);
+        let max_offset = self.max_offset.min(other.max_offset + correction);
+        compute_difference(min_offset.max(max_offset), max_offset)
+    }
 }
 
-/// Returns `local_offset` if the median of `samples` can be equal to it. Of an even number of clocks,
-/// the one that has been stable for the shortest time has no vote.
-fn compute_median_offset(local_offset: Offset, samples: &mut Vec<Sample>) -> Offset {
-    samples.sort_by_key(|sample| sample.stable_instant);
-    samples.truncate((samples.len() - 1) | 1);
+/// Leaves an odd number of `samples`, or returns the two middle ones if no confirmed time selects one.
+fn break_tie(samples: &mut Vec<Sample>) -> Result<(), [Sample; 2]> {
+    let count = samples.len();
+    if count % 2 == 1 {
+        return Ok(());
+    }
+    samples.sort_by_key(|sample| sample.min_offset + sample.max_offset);
+    let pair @ [earlier, later] = [samples[count / 2 - 1], samples[count / 2]];
+    let is_confirmed = |candidate: Sample| {
+        samples.iter().any(|&sample| {
+            (sample.confirmed_correction).is_some_and(|correction| {
+                candidate.compute_distance(sample, correction) <= MAX_AGREEMENT_ERROR
+            })
+        })
+    };
+    if earlier.compute_distance(later, 0) <= MAX_AGREEMENT_ERROR {
+        // All nodes drop the same clock, which is the one that has been stable for the shortest time.
+        samples.sort_by_key(|sample| sample.stable_instant);
+    } else {
+        match pair.map(is_confirmed) {
+            [true, false] => {}
+            [false, true] => samples.reverse(),
+            _ => return Err(pair),
+        }
+    }
+    samples.pop();
+    Ok(())
+}
+
+/// Returns `local_offset` if the median of `samples`, whose count is odd, can be equal to it.
+fn compute_median_offset(local_offset: Offset, samples: &[Sample]) -> Offset {
     let [min_offset, max_offset] = [
         Vec::from_iter(samples.iter().map(|sample| sample.min_offset)),
         Vec::from_iter(samples.iter().map(|sample| sample.max_offset)),
@@ -131,12 +173,16 @@ struct State {
     last_round: Option<(Instant, Offset)>,
     /// The last reading of the cluster's time.
     last_median: Option<(Instant, Offset)>,
+    /// The last reading that had the sample of a peer.
+    confirmed_median: Option<(Instant, Offset)>,
+    /// Since when each reading has been a tie.
+    tie_instant: Option<Instant>,
     /// When the cluster's time last jumped.
     jump_instant: Option<Instant>,
     is_outvoted: bool,
 }
 
-/// One per node. It sends messages only while it is being read.
+/// One per node. It sends messages only while it is being read, by this node or by a peer.
 pub struct ClusterClock {
     membership: Arc<Membership>,
     start_instant: Instant,
@@ -154,12 +200,19 @@ pub struct ClusterTime {
     jump_age: Option<Duration>,
 }
 
+/// The two middle clocks disagree, and nothing shows which one is right.
+struct Tie {
+    later_unix_time: Duration,
+    difference: Duration,
+    age: Duration,
+}
+
 impl ClusterTime {
     /// Whether the cluster's time has jumped since it was `earlier_time`.
     pub fn has_jumped_since(self, earlier_time: Duration) -> bool {
         self.jump_age.is_some_and(|age| {
             earlier_time + age + MAX_AGREEMENT_ERROR < self.unix_time
-                || earlier_time > self.unix_time + MAX_STEP
+                || earlier_time > self.unix_time + MAX_CLOCK_STEP
         })
     }
 }
@@ -182,33 +235,72 @@ impl ClusterClock {
         let server = clock.clone();
         membership.transport.register_handler(move |_, ReadClock| {
             let sample = server.sample_local_clock();
+            if (server.find_round_age(sample)).is_none_or(|age| age >= PASSIVE_ROUND_INTERVAL) {
+                server.start_background_round();
+            }
             ready(ClockReading {
                 unix_time: server.to_unix_time(sample.min_offset, sample.instant),
                 stable_duration: sample.instant - sample.stable_instant.unwrap_or(sample.instant),
+                confirmed_correction: sample.confirmed_correction,
             })
         });
         clock
     }
 
     /// Waits for the peers after this node's start, a long idle period or a jump of its clock. Fails with
-    /// `Error::Unavailable` if it has never reached one. Below cluster version 5, it reads only the local clock.
+    /// `Error::Unavailable` if it reaches none, or in a tie. Below cluster version 5, it reads only the local clock.
     pub async fn read_time(self: &Arc<Self>) -> Result<ClusterTime> {
+        self.read_time_or_tie().await?.map_err(|tie| {
+            Error::Unavailable(format!(
+                "The cluster's time is unknown, because the clocks that peer {} can read differ by {:.1?} \
+                 and have no majority. Synchronize them, or start the missing peers",
+                self.membership.node_id, tie.difference
+            ))
+        })
+    }
+
+    /// Like `read_time`, but returns the later time of a tie. The archive must not rely on it.
+    pub async fn read_max_time(self: &Arc<Self>) -> Result<Duration> {
+        let result = self.read_time_or_tie().await?;
+        Ok(result.map_or_else(|tie| tie.later_unix_time, |time| time.unix_time))
+    }
+
+    /// Returns the time for a command of the collection. It is `None` in a tie, and if the collection has no
+    /// backup schedule in `map`.
+    pub async fn read_stamp_time(
+        self: &Arc<Self>,
+        map: &ShardMap,
+        collection_id: CollectionId,
+    ) -> Result<Option<Duration>> {
+        Ok(match map.find_backup_schedule(collection_id) {
+            Some(_) => (self.read_time_or_tie().await?.ok()).map(|time| time.unix_time),
+            None => None,
+        })
+    }
+
+    async fn read_time_or_tie(self: &Arc<Self>) -> Result<Result<ClusterTime, Tie>> {
+        loop {
+            match self.compute_time(self.wait_for_samples().await?) {
+                Err(tie) if tie.age < TIE_TIMEOUT => sleep(TIE_POLL_INTERVAL).await,
+                result => return Ok(result),
+            }
+        }
+    }
+
+    /// Returns a sample of the local clock, once those of the peers are recent.
+    async fn wait_for_samples(self: &Arc<Self>) -> Result<Sample> {
         let mut backoff = FIRST_ROUND_BACKOFF;
         loop {
             let local_sample = self.sample_local_clock();
             let round_age = self.find_round_age(local_sample);
             if self.membership.runtime.get_cluster_version() < ClusterVersion::V5 {
-                return Ok(self.compute_time(local_sample));
+                return Ok(local_sample);
             }
             if round_age.is_some_and(|age| age < MAX_ROUND_AGE) {
-                if round_age >= Some(ROUND_INTERVAL)
-                    && let Ok(permit) = self.round_permit.clone().try_acquire_owned()
-                {
-                    let clock = self.clone();
-                    let round = async move { (clock.run_round(false).await, permit) };
-                    self.membership.runtime.spawn_task(round).detach();
+                if round_age >= Some(ROUND_INTERVAL) {
+                    self.start_background_round();
                 }
-                return Ok(self.compute_time(local_sample));
+                return Ok(local_sample);
             }
             let permit = self.round_permit.acquire().await;
             let has_samples = (self.find_round_age(self.sample_local_clock()))
@@ -227,16 +319,21 @@ impl ClusterClock {
         }
     }
 
-    /// Returns the time for a command of the collection, if that has a backup schedule in `map`.
-    pub async fn read_stamp_time(
-        self: &Arc<Self>,
-        map: &ShardMap,
-        collection_id: CollectionId,
-    ) -> Result<Option<Duration>> {
-        Ok(match map.find_backup_schedule(collection_id) {
-            Some(_) => Some(self.read_time().await?.unix_time),
-            None => None,
-        })
+    /// Does nothing during another round.
+    fn start_background_round(self: &Arc<Self>) {
+        let Ok(permit) = self.round_permit.clone().try_acquire_owned() else {
+            return;
+        };
+        let clock = self.clone();
+        let round = async move {
+            clock.run_round(false).await;
+            let local_sample = clock.sample_local_clock();
+            if clock.find_round_age(local_sample).is_some() {
+                drop(clock.compute_time(local_sample));
+            }
+            drop(permit);
+        };
+        self.membership.runtime.spawn_task(round).detach();
     }
 
     /// Returns `None` if the local clock has changed since the last round. A suspended machine shows
@@ -257,12 +354,16 @@ impl ClusterClock {
         };
         let offset = to_offset(unix_time) - to_offset(instant - self.start_instant);
         let previous = (state.local_sample)
-            .filter(|previous| compute_difference(previous.min_offset, offset) <= MAX_STEP);
+            .filter(|previous| compute_difference(previous.min_offset, offset) <= MAX_CLOCK_STEP);
+        let confirmed_correction = (state.confirmed_median)
+            .filter(|&(confirmed_instant, _)| instant - confirmed_instant < MAX_ROUND_AGE)
+            .map(|(_, confirmed_offset)| confirmed_offset - offset);
         *state.local_sample.insert(Sample {
             min_offset: offset,
             max_offset: offset,
             instant,
             stable_instant: previous.map_or(Some(instant), |previous| previous.stable_instant),
+            confirmed_correction,
         })
     }
 
@@ -271,15 +372,32 @@ impl ClusterClock {
         Duration::from_nanos(nanos.try_into().unwrap_or(u64::MAX))
     }
 
-    fn compute_time(&self, local_sample: Sample) -> ClusterTime {
+    fn compute_time(&self, local_sample: Sample) -> Result<ClusterTime, Tie> {
         let (mut state, instant) = (self.state.lock(), local_sample.instant);
         let peer_samples = (state.peer_samples.values()).map(|peer| peer.extrapolate_to(instant));
         let mut samples = Vec::from_iter(std::iter::once(local_sample).chain(peer_samples));
-        let offset = compute_median_offset(local_sample.min_offset, &mut samples);
+        if let Err([earlier, later]) = break_tie(&mut samples) {
+            let difference = earlier.compute_distance(later, 0);
+            let tie_instant = *state.tie_instant.get_or_insert_with(|| {
+                tracing::warn!(
+                    ?difference,
+                    "no log is archived, because the clocks of the reachable peers differ and have no majority"
+                );
+                instant
+            });
+            return Err(Tie {
+                later_unix_time: self.to_unix_time(later.max_offset, instant),
+                difference,
+                age: instant - tie_instant,
+            });
+        }
+        let offset = compute_median_offset(local_sample.min_offset, &samples);
+        state.tie_instant = None;
+        state.confirmed_median = (!state.peer_samples.is_empty()).then_some((instant, offset));
         // If a clock has been stable at the new offset, this node's monotonic clock has stood still.
         if let Some((previous_instant, previous_offset)) =
             state.last_median.replace((instant, offset))
-            && compute_difference(previous_offset, offset) > MAX_STEP
+            && compute_difference(previous_offset, offset) > MAX_CLOCK_STEP
             && !(samples.iter()).any(|sample| {
                 sample.agrees_with(offset) && sample.stable_instant < Some(previous_instant)
             })
@@ -287,7 +405,7 @@ impl ClusterClock {
             state.jump_instant = Some(instant);
         }
         let error = compute_difference(local_sample.min_offset, offset);
-        let was_outvoted = std::mem::replace(&mut state.is_outvoted, error > MAX_STEP);
+        let was_outvoted = std::mem::replace(&mut state.is_outvoted, error > MAX_CLOCK_STEP);
         if state.is_outvoted {
             (state.local_sample.iter_mut())
                 .for_each(|sample| sample.stable_instant = Some(instant));
@@ -298,13 +416,13 @@ impl ClusterClock {
                 );
             }
         }
-        ClusterTime {
+        Ok(ClusterTime {
             unix_time: self.to_unix_time(offset, instant),
             uptime: instant - self.start_instant,
             jump_age: state
                 .jump_instant
                 .map(|jump_instant| instant - jump_instant),
-        }
+        })
     }
 
     /// Returns false if this node has no sample of a peer, although it needs one. With `is_awaited`,
@@ -328,12 +446,15 @@ impl ClusterClock {
             }
         }
         let is_alone = peer_count == 0 && membership.has_node_majority();
-        let mut state = self.state.lock();
-        let keeps_missing_peers = samples.len() < 2;
+        let are_previous_samples_valid = self.find_round_age(local_sample).is_some();
+        let (mut state, response_count) = (self.state.lock(), samples.len());
         for (id, previous) in std::mem::take(&mut state.peer_samples) {
+            // An old sample is so wide that it agrees with both clocks of a tie.
+            let is_kept = response_count == 0
+                || response_count == 1 && previous.instant.elapsed() < MAX_ROUND_AGE;
             match samples.get_mut(&id) {
                 Some(sample) => *sample = sample.narrow_with(previous),
-                None if keeps_missing_peers && map.nodes.contains_key(&id) => {
+                None if is_kept && are_previous_samples_valid && map.nodes.contains_key(&id) => {
                     samples.insert(id, previous);
                 }
                 None => {}
@@ -359,6 +480,7 @@ impl ClusterClock {
             instant,
             // `None` precedes the start of this machine.
             stable_instant: instant.checked_sub(reading.stable_duration),
+            confirmed_correction: reading.confirmed_correction,
         };
         Some((node_id, sample))
     }

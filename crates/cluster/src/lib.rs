@@ -53,7 +53,7 @@ mod unknown_voters;
 mod upgrade;
 mod verification;
 
-pub use clock::{ClusterClock, ClusterTime};
+pub use clock::{ClusterClock, ClusterTime, MAX_CLOCK_STEP};
 pub use cluster::{Cluster, Exit};
 pub use conflicts::{Conflict, ConflictEffect};
 pub use first_peers::PeerMarkers;

@@ -101,13 +101,16 @@ pub enum CommandStamp {
     Time(Duration),
     /// For a fence, which ends each change of the collection.
     Config(Tagged<Box<ConfigRecord>>),
+    /// Since cluster version 5. The cluster's time was unknown, so the command ends the shard's chain.
+    Undated,
 }
 
 impl CommandStamp {
-    pub fn get_time(&self) -> Duration {
+    pub fn get_time(&self) -> Option<Duration> {
         match self {
-            Self::Time(time) => *time,
-            Self::Config(Tagged(record)) => record.time,
+            Self::Time(time) => Some(*time),
+            Self::Config(Tagged(record)) => Some(record.time),
+            Self::Undated => None,
         }
     }
 }
@@ -120,8 +123,8 @@ pub enum CommandKind {
 }
 
 impl ShardCommand {
-    /// Like `to_bytes`, with a `CommandStamp` if `time`, the result of `ClusterClock::read_stamp_time`
-    /// for `map`, is set.
+    /// Like `to_bytes`, with a `CommandStamp` if the collection has a backup schedule. `time` is the result
+    /// of `ClusterClock::read_stamp_time` for `map`. `ArchiveChange::Start` needs one.
     pub fn to_stamped_bytes(
         &self,
         time: Option<Duration>,
@@ -129,7 +132,10 @@ impl ShardCommand {
         collection_id: CollectionId,
     ) -> Bytes {
         let Some((collection, time)) = map.collections.get(&collection_id).zip(time) else {
-            return self.to_bytes();
+            return match map.find_backup_schedule(collection_id) {
+                Some(_) => encode_value(&(self, CommandStamp::Undated)),
+                None => self.to_bytes(),
+            };
         };
         let stamp = match self {
             Self::Archive(Tagged(ArchiveChange::Start {
@@ -155,6 +161,10 @@ impl ShardCommand {
             _ => CommandStamp::Time(time),
         };
         encode_value(&(self, stamp))
+    }
+
+    pub fn is_chain_start(&self) -> bool {
+        matches!(self, Self::Archive(Tagged(ArchiveChange::Start { .. })))
     }
 
     pub(crate) fn from_stamped_bytes(

@@ -67,7 +67,7 @@ impl Replayer {
         end_time: Duration,
     ) -> Result<Option<Duration>> {
         let (mut command, stamp) = self.machine.decode_command(command).await?;
-        let time = stamp.as_ref().map(CommandStamp::get_time);
+        let time = stamp.as_ref().and_then(CommandStamp::get_time);
         if time > Some(end_time) {
             return Ok(time);
         }
@@ -102,7 +102,7 @@ impl Replayer {
         stamp: Option<CommandStamp>,
     ) -> Result<()> {
         (self.machine)
-            .execute_command(index, command, stamp.is_some())
+            .execute_command(index, command, stamp)
             .await?;
         self.log_index = self.log_index.max(index);
         self.command_count += 1;

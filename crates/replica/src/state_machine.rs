@@ -133,8 +133,11 @@ impl ShardStateMachine {
         &mut self,
         index: u64,
         command: ShardCommand,
-        has_stamp: bool,
+        stamp: Option<CommandStamp>,
     ) -> io::Result<ShardResponse> {
+        if let Some(CommandStamp::Undated) = stamp {
+            *self.0.archive_cursor.lock() = None;
+        }
         let minimum_version = self.0.get_minimum_map_version();
         let state_after_rejection = match command {
             ShardCommand::TryWrite { .. } => *self.0.restore_state.lock(),
@@ -156,7 +159,7 @@ impl ShardStateMachine {
             }
             ShardCommand::Write { mut write, .. } | ShardCommand::TryWrite { mut write, .. } => {
                 // No restore could tell whether the write precedes its time.
-                if !has_stamp {
+                if stamp.is_none() {
                     *self.0.archive_cursor.lock() = None;
                 }
                 if self.0.version_offset.initialized() {
@@ -231,9 +234,7 @@ impl StateMachine for ShardStateMachine {
         }
         let encoded_command = command.clone();
         let (command, stamp) = self.decode_command(command).await?;
-        let response = self
-            .execute_command(index, command, stamp.is_some())
-            .await?;
+        let response = self.execute_command(index, command, stamp).await?;
         if let ShardResponse::Applied | ShardResponse::Skipped(_) = response {
             let account = self.0.store.get_runtime().get_memory_account();
             (self.0.feeds).publish_command(account, index, &encoded_command);

@@ -40,4 +40,10 @@ impl SnapshotCoordinator {
         let time = self.cluster.get_clock().read_time().await?;
         Ok(truncate_to_micros(time.unix_time))
     }
+
+    /// Also succeeds while the clocks are tied. It dates no segment and no scheduled backup.
+    pub(crate) async fn read_max_time(&self) -> Result<Duration> {
+        let time = self.cluster.get_clock().read_max_time().await?;
+        Ok(truncate_to_micros(time))
+    }
 }

@@ -22,7 +22,7 @@ pub(crate) struct SnapshotLease {
 
 impl SnapshotLease {
     pub async fn begin_snapshot(snapshots: &Arc<SnapshotCoordinator>) -> Result<Self> {
-        let start_time = snapshots.read_time().await?;
+        let start_time = snapshots.read_max_time().await?;
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + start_time);
         let time = time.to_string().replace(['T', ':', 'Z'], "-");
         let name = format!("{time}{:016x}", snapshots.runtime.generate_random_u64());

@@ -98,7 +98,9 @@ pub async fn complete_fences(runtime: Runtime, cluster: Cluster, reconciler: Rec
                 let (group, clock) = (replica.get_group().clone(), cluster.get_clock().clone());
                 let map = map.clone();
                 let proposal = async move {
-                    if let Ok(time) = clock.read_stamp_time(&map, key.collection_id).await {
+                    if let Ok(time) = clock.read_stamp_time(&map, key.collection_id).await
+                        && (time.is_some() || !command.is_chain_start())
+                    {
                         let command = command.to_stamped_bytes(time, &map, key.collection_id);
                         drop(map);
                         drop(group.propose_command(None, command).await);

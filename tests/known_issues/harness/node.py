@@ -44,6 +44,8 @@ class Node(Client):
         self.image_directory = cluster.directory / f"{self.name}-image"
         self.log_path = cluster.directory / f"{self.name}.log"
         self.command_prefix: list[str] = []
+        # A flag overrides its variable.
+        self.environment = os.environ | {"LIVESHARD_SHUTDOWN_DELAY": "0s"}
         self.process: subprocess.Popen[bytes] | None = None
         add_host(self.peer_host, self.user_id)
 
@@ -73,8 +75,7 @@ class Node(Client):
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
-                # A flag overrides the variable.
-                env=os.environ | {"LIVESHARD_SHUTDOWN_DELAY": "0s"},
+                env=self.environment,
             )
 
     def get_exit_status(self) -> int | None:

@@ -209,7 +209,7 @@ impl Repository {
         let ranges = (replay.ranges.get(shard_id.0 as usize)).ok_or_else(create_error)?;
         let target_count = replay.ranges.len() as u32;
         let (mut logs, mut memory_bytes) = (Vec::new(), 0);
-        let now = self.cluster.get_clock().read_time().await?.unix_time;
+        let now = self.cluster.get_clock().read_max_time().await?;
         for range in ranges {
             let chain = self.list_chain(replay.archive_id, range.link, None).await?;
             let keys = (chain.trace_path(range.link, range.last_id)).ok_or_else(|| {

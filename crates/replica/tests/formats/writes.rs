@@ -126,6 +126,7 @@ fn archive_changes_and_stamps_have_their_golden_bytes() {
     assert_golden_variants([
         CommandStamp::Time(time),
         CommandStamp::Config(Tagged(record.into())),
+        CommandStamp::Undated,
     ]);
 }
 

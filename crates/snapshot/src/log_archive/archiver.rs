@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use liveshard_cluster::MAX_CLOCK_STEP;
 use liveshard_model::{
     ArchiveCursor, ClusterVersion, ContentHash, Error, GlobalShardId, MAX_CLOCK_LEAD, NodeId,
     Result, Tagged, truncate_to_micros,
@@ -166,7 +167,7 @@ impl Archiver {
     async fn run_round(&self, key: GlobalShardId, state: &mut RoundState) -> Result<ArchiveCursor> {
         let _permit = self.permits.acquire_permit(key).await;
         let time = self.server.cluster.get_clock().read_time().await?;
-        let now = truncate_to_micros(time.unix_time);
+        let (now, instant) = (truncate_to_micros(time.unix_time), Instant::now());
         let (replica, mut cursor) = self.read_cursor(key).await?;
         let (last_index, end_time) = match cursor.cutover {
             // The children have the later writes.
@@ -177,7 +178,12 @@ impl Archiver {
             Some(cutover) => (cutover.log_index, cursor.end_time),
             None => (replica.get_group().get_applied_index(), now),
         };
-        if cursor.end_time > now + MAX_CLOCK_LEAD {
+        // A restart hides a jump from `has_jumped_since`.
+        let max_lead = match self.server.runtime.get_cluster_version() >= ClusterVersion::V5 {
+            true => MAX_CLOCK_STEP + instant.elapsed(),
+            false => MAX_CLOCK_LEAD,
+        };
+        if cursor.end_time > now + max_lead {
             let cause = "an earlier leader had a later clock";
             return Err(end_chain(replica.get_group(), key, cursor, cause).await);
         }

@@ -77,7 +77,7 @@ pub(super) async fn load_history(
 ) -> Result<History> {
     let store = snapshots.repository.require_store()?;
     let map = snapshots.cluster.read_linearizable_map().await?;
-    let now = snapshots.read_time().await?;
+    let now = snapshots.read_max_time().await?;
     let (backups, incomplete_backups): (Vec<_>, Vec<_>) = (store.list_scheduled_backups().await?)
         .into_iter()
         .partition(|backup| backup.is_complete);

@@ -38,7 +38,7 @@ pub async fn describe_schedules(snapshots: &SnapshotCoordinator) -> Vec<Schedule
     let (reports, now) = tokio::join!(
         biased;
         CursorReports::collect(&snapshots.transport, &map),
-        timeout(CLOCK_TIMEOUT, snapshots.read_time())
+        timeout(CLOCK_TIMEOUT, snapshots.read_max_time())
     );
     let now = (now.ok().and_then(Result::ok)).unwrap_or_else(|| snapshots.runtime.get_unix_time());
     let count_seconds = |time: Duration| now.saturating_sub(time).as_secs();

@@ -192,11 +192,12 @@ impl Planner<'_> {
         let Some(collection) = &self.history.collection else {
             return;
         };
-        let sync = timeout(
-            SYNC_TIMEOUT,
-            sync_collection(self.snapshots, collection, self.time),
-        );
-        let result = match sync.await {
+        let sync = async {
+            // No archive advances while the clocks are tied.
+            self.snapshots.read_time().await?;
+            sync_collection(self.snapshots, collection, self.time).await
+        };
+        let result = match timeout(SYNC_TIMEOUT, sync).await {
             Ok(result) => result.map_err(|error| error.to_string()),
             Err(_) => Err(format!(
                 "The archive did not catch up within {SYNC_TIMEOUT:?}"

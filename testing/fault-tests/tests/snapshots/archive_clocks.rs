@@ -5,7 +5,7 @@ use std::time::Duration;
 use liveshard_fault_tests::*;
 use liveshard_history::Write;
 use liveshard_model::*;
-use liveshard_simulator::run_simulation;
+use liveshard_simulator::{run_simulation, wait_until};
 use tokio::time::sleep;
 
 use crate::{backups::list_backups, fixture::*, time_restores::*};
@@ -59,6 +59,126 @@ fn one_wrong_clock_changes_no_restore() {
             assert_eq!(list_backups(&host).await.len(), 1);
         });
     }
+}
+
+/// Restarts only the hosts 0 and 1, in that order, and gives host 0 a wrong clock.
+async fn restart_with_tied_clocks(fixture: &Fixture, offset_ms: i64) {
+    let hosts = fixture.cluster.list_hosts();
+    hosts.iter().for_each(|host| host.machine.kill_process());
+    hosts[0].machine.set_clock_offset_ms(offset_ms);
+    for host in &hosts[..2] {
+        host.restart_process();
+        sleep(Duration::from_secs(1)).await;
+    }
+    wait_until(RECOVERY_TIMEOUT, || hosts[..2].iter().all(Host::is_ready)).await;
+}
+
+#[test]
+fn write_beside_tied_clocks_succeeds_and_leaves_a_gap() {
+    for (seed, offset_ms, index) in [(1, -45_000, 1), (2, -2000, 0), (3, 45_000, 1)] {
+        run_simulation(seed, async |simulation| {
+            let fixture = start_scheduled(&simulation, 3).await;
+            let archived_state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+            sleep(ARCHIVE_DELAY).await;
+            let shutdown_time = fixture.cluster.get_unix_time();
+            restart_with_tied_clocks(&fixture, offset_ms).await;
+            let host = fixture.cluster.get_host(index);
+            let tied_state = fixture.upsert_and_save(&host, 0..40, 2).await;
+            sleep(ARCHIVE_DELAY).await;
+            assert_error_contains(restore_to_time(&host, None).await, "have no majority");
+            assert!(fixture.describe_schedule().await.needs_backup);
+
+            fixture.cluster.get_host(2).restart_process();
+            fixture.cluster.wait_for_convergence().await;
+            fixture.wait_for_windows(2).await;
+            fixture.assert_gap(shutdown_time).await;
+            fixture.assert_gap(tied_state.time).await;
+            let later_state = fixture.upsert_and_save(&host, 0..40, 3).await;
+            fixture.check_restore(&archived_state).await;
+            fixture.check_restore(&later_state).await;
+        });
+    }
+}
+
+#[test]
+fn tied_clocks_leave_a_gap_only_if_the_collection_changes() {
+    for (seed, is_changed) in [(1, false), (2, true)] {
+        run_simulation(seed, async |simulation| {
+            let fixture = start_scheduled(&simulation, 3).await;
+            let host = fixture.cluster.get_host(1);
+            restart_with_tied_clocks(&fixture, 45_000).await;
+            if is_changed {
+                let key = "upsert_id".parse().unwrap();
+                let schema = Some(FieldSchema {
+                    field_type: FieldType::Integer,
+                    tuning: Payload::default(),
+                });
+                (host.run_request(async |node| node.set_payload_index(SOURCE, key, schema).await))
+                    .await
+                    .unwrap();
+            }
+            sleep(ARCHIVE_DELAY).await;
+            let state = fixture.save_state().await;
+            fixture.cluster.get_host(2).restart_process();
+            fixture.cluster.wait_for_convergence().await;
+            fixture.wait_for_windows(1 + is_changed as usize).await;
+            match is_changed {
+                true => fixture.assert_gap(state.time).await,
+                false => fixture.check_restore(&state).await,
+            }
+        });
+    }
+}
+
+#[test]
+fn confirmed_time_outvotes_a_wrong_clock_beside_a_dead_node() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let hosts = fixture.cluster.list_hosts();
+        hosts[0].machine.set_clock_offset_ms(-45_000);
+        let mut states = vec![fixture.upsert_and_save(&hosts[0], 0..40, 1).await];
+        hosts[2].machine.kill_process();
+        // The last sample of the dead node's clock becomes 240 ms wide.
+        sleep(Duration::from_mins(10)).await;
+        for restarted_host in [&hosts[1], &hosts[0]] {
+            for host in [&hosts[1], &hosts[0]] {
+                let id = states.len() as u64 + 1;
+                states.push(fixture.upsert_and_save(host, 0..40, id).await);
+            }
+            restarted_host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || restarted_host.is_ready()).await;
+            sleep(ARCHIVE_DELAY).await;
+        }
+        states.push(fixture.upsert_and_save(&hosts[0], 0..40, 9).await);
+        hosts[2].restart_process();
+        fixture.cluster.wait_for_convergence().await;
+        for state in &states {
+            fixture.check_restore(state).await;
+        }
+        assert_eq!(fixture.list_windows().await.len(), 1);
+    });
+}
+
+#[test]
+fn only_clock_that_goes_back_during_a_restart_dates_no_write_too_early() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 1).await;
+        let host = fixture.cluster.get_host(0);
+        let name = list_backups(&host).await.remove(0).name;
+        fixture.write_keys(0..40, Write::Upsert(1)).await;
+        sleep(Duration::from_secs(50)).await;
+        let state = fixture.save_state().await;
+        sleep(ARCHIVE_DELAY).await;
+        host.machine.kill_process();
+        host.machine.set_clock_offset_ms(-45_000);
+        host.restart_process();
+        fixture.write_keys(0..40, Write::Upsert(2)).await;
+        sleep(Duration::from_secs(60)).await;
+        restore_from_backup(&host, name, Some(state.time))
+            .await
+            .unwrap();
+        fixture.check_restored_state(&state).await;
+    });
 }
 
 #[test]
