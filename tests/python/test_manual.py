@@ -110,7 +110,7 @@ def test_migration(tmp_path: Path, cluster: SecureCluster) -> None:
         update = {"points": [8], "payload": {"updated_at": "2027-01-10T09:00:00Z"}}
         source.post("/collections/products/points/payload", json=update).raise_for_status()
         assert "1 changed" in page.run_command("liveshard migrate products --update --keep-lock")
-        assert "is unlocked" in page.run_command("liveshard migrate products --unlock")
+        assert "is unlocked" in page.run_command("liveshard migrate products --unlock --accept")
     assert count_points(cluster.connect_http(1), "products") == POINT_COUNT - 1
     page.assert_all_commands_ran()
 

@@ -39,7 +39,7 @@ use reqwest::Url;
 use self::{
     collection::RemoteCollection,
     identity::check_target_server,
-    lock::check_lock_support,
+    lock::{check_lock_support, check_unfiltered_copy},
     pass::{Migration, PassOptions, SOURCE_FAILURE},
     source::Source,
 };
@@ -51,6 +51,9 @@ pub struct MigrateOptions {
     /// Only release the lock of an abandoned pass, so that the target accepts other clients' writes again
     #[arg(long, conflicts_with_all = ["update", "verify", "dry_run"])]
     unlock: bool,
+    /// With --unlock after a pass with --filter, give up the changes that the filter did not select
+    #[arg(long, requires = "unlock")]
+    accept_data_loss: bool,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten, next_help_heading = "Source")]
@@ -86,6 +89,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
     let MigrateOptions {
         pass,
         unlock,
+        accept_data_loss,
         output,
         source,
         target,
@@ -94,6 +98,9 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
     if unlock {
         return target.run_command(async |client| {
             let target = RemoteCollection::from_target(client, target_name);
+            if !accept_data_loss {
+                check_unfiltered_copy(&target).await?;
+            }
             target.release_lock().await?;
             output.print_result(&true, format!("{:?} is unlocked.", target.get_location()))
         });

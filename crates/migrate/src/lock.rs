@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use liveshard_model::{ClusterOverview, ClusterVersion, MigrationLock};
 use liveshard_runtime::Backoff;
 
-use crate::{collection::RemoteCollection, pass::Migration};
+use crate::{collection::RemoteCollection, marker::Marker, pass::Migration};
 
 /// The cluster version rises only some time after the last upgraded node has become ready.
 const UPGRADE_BACKOFF: Backoff = Backoff::for_foreground().with_timeout(Duration::from_secs(10));
@@ -26,6 +26,20 @@ pub async fn check_lock_support(target: &RemoteCollection) -> Result<()> {
         "the target has cluster version {version}, but a pass needs version {} to lock its collection. \
          Finish the upgrade first; --verify and --dry-run work without it",
         ClusterVersion::V4
+    );
+    Ok(())
+}
+
+/// Fails if `target` is locked, and its last pass has compared only the matches of a filter.
+pub async fn check_unfiltered_copy(target: &RemoteCollection) -> Result<()> {
+    ensure!(
+        target.fetch_lock().await?.is_none()
+            || !Marker::from_info(&target.fetch_info().await?)
+                .is_some_and(|marker| marker.is_filtered_copy),
+        "the last pass has compared only the matches of its --filter, so {:?} may lack other changes of the \
+         source. Repeat that pass without --keep-lock, which compares all points and unlocks the target, \
+         or add --accept-data-loss",
+        target.get_location()
     );
     Ok(())
 }

@@ -25,6 +25,9 @@ pub struct Marker {
     /// has replaced without a gap. The target then has no write of another client.
     #[serde(default)]
     pub verified_tokens: Vec<MigrationToken>,
+    /// The last pass has ended after comparing only the matches of its filter.
+    #[serde(default)]
+    pub is_filtered_copy: bool,
 }
 
 impl Marker {

@@ -71,6 +71,7 @@ impl PassState {
             is_partial_copy,
             index_versions: vec![collect_index_schemas(target_info)],
             verified_tokens: Vec::new(),
+            is_filtered_copy: false,
         }
     }
 

@@ -119,6 +119,27 @@ async fn pass_that_unlocks_copies_the_changes_that_its_filter_misses() {
     assert_collections_are_equal(&harness).await;
 }
 
+#[tokio::test]
+async fn unlock_after_a_filtered_pass_needs_consent_or_a_comparison_of_all_points() {
+    for is_loss_accepted in [false, true] {
+        let harness = Harness::start_cluster(1).await;
+        let (full_command, filtered_command) = copy_and_keep_lock(&harness).await;
+        upsert_source_points(&harness, [5], 0).await;
+        let command = format!("{filtered_command} --keep-lock");
+        assert_eq!(run_pass(&harness, &command).await, [0, 0, 0, 0]);
+        (harness.assert_command_fails(UNLOCK_COMMAND, "--accept-data-loss")).await;
+        assert_target_is_locked(&harness).await;
+        if is_loss_accepted {
+            (harness.run_command(&format!("{UNLOCK_COMMAND} --accept-data-loss"))).await;
+        } else {
+            let command = format!("{full_command} --keep-lock");
+            assert_eq!(run_pass(&harness, &command).await, [99, 0, 1, 0]);
+            harness.run_command(UNLOCK_COMMAND).await;
+        }
+        (harness.fetch_result(TARGET_DELETION, json!({"points": [1]}))).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn match_that_is_inserted_after_the_scan_is_copied() {
     let harness = Harness::start_cluster(1).await;
