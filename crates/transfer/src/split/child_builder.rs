@@ -6,7 +6,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::try_join};
-use liveshard_model::{Error, GlobalShardId, Result, SpaceLevel};
+use liveshard_model::{Error, GlobalShardId, ReplicaId, Result, SpaceLevel};
 use liveshard_replica::{ChildStore, Derivation, ParentFork, ShardReplica, to_member};
 use liveshard_runtime::{Backoff, BulkClass, MemoryCharge};
 use liveshard_shard_map::{Replica, Shard, ShardMap, Split, SplitCommand, SplitStage};
@@ -133,27 +133,9 @@ impl ChildBuilder {
             .then(|| (split.clone(), parent.key, parent_member))
     }
 
-    /// Whether the replica has had a checkpoint of its group. Its log may then have been purged.
     async fn has_own_state(&self) -> Result<bool> {
-        let purged_index = self
-            .context
-            .replication
-            .get_purged_index(self.member.replica_id);
         self.staging.finish_install().await?;
-        let path = self
-            .staging
-            .get_replica_directory()
-            .join(MANIFEST_FILE_NAME);
-        let disk = self.context.runtime.get_disk();
-        if purged_index > Some(0) || !disk.has_path(&path).await? {
-            return Ok(purged_index > Some(0));
-        }
-        let manifest = Manifest::from_bytes(&disk.read_file(&path).await?);
-        // The installer replaces the corrupt manifest of a replica that has started.
-        Ok(
-            (manifest.and_then(|manifest| ChildStore::is_provisional(&manifest)))
-                .map_or(purged_index.is_some(), |is_provisional| !is_provisional),
-        )
+        has_own_state(&self.context, &self.staging, self.member.replica_id).await
     }
 
     /// Returns `None` if the replica needs the files of a peer.
@@ -385,6 +367,26 @@ impl ChildBuilder {
                 .or_default(),
         );
     }
+}
+
+/// Whether the replica has had a checkpoint of its group. Its log may then have been purged.
+pub(super) async fn has_own_state(
+    context: &Context,
+    staging: &Staging,
+    replica_id: ReplicaId,
+) -> Result<bool> {
+    let purged_index = context.replication.get_purged_index(replica_id);
+    let path = staging.get_replica_directory().join(MANIFEST_FILE_NAME);
+    let disk = context.runtime.get_disk();
+    if purged_index > Some(0) || !disk.has_path(&path).await? {
+        return Ok(purged_index > Some(0));
+    }
+    let manifest = Manifest::from_bytes(&disk.read_file(&path).await?);
+    // The installer replaces the corrupt manifest of a replica that has started.
+    Ok(
+        (manifest.and_then(|manifest| ChildStore::is_provisional(&manifest)))
+            .map_or(purged_index.is_some(), |is_provisional| !is_provisional),
+    )
 }
 
 /// A child shares the inodes of its parent, which repairs only the files that it has failed to read itself.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    future::ready,
     sync::Arc,
     time::Duration,
 };
@@ -13,6 +12,7 @@ use liveshard_shard_map::{Replica, ShardMap, Split, SplitStage};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
+use super::recovered_parent::list_children_with_local_source;
 use crate::{archive_wait::find_unarchived_parents, context::Context, peer::call_peer};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,6 +44,8 @@ pub(crate) struct ChildReport {
     pub total_point_count: u64,
     /// The error of the previous attempt.
     pub error: Option<String>,
+    /// The replica does not serve yet, but may without a copy from a peer. Release 0.4.0 omits it.
+    pub has_local_source: bool,
 }
 
 /// Omits the replicas whose nodes have not responded.
@@ -64,7 +66,16 @@ pub(crate) fn register_handler(context: &Arc<Context>) {
     context
         .transport
         .register_handler(move |_, ReportChildren(child_id)| {
-            ready(Tagged(report_local_children(&handler, child_id)))
+            let context = handler.clone();
+            async move {
+                // A replica that starts to serve between the two steps must be in one of them.
+                let replica_ids = list_children_with_local_source(&context, child_id).await;
+                let mut reports = report_local_children(&context, child_id);
+                for replica_id in replica_ids {
+                    reports.entry(replica_id).or_default().has_local_source = true;
+                }
+                Tagged(reports)
+            }
         });
 }
 
@@ -109,16 +120,26 @@ pub(super) async fn collect_reports(
     map: &ShardMap,
     split: &Split,
 ) -> ChildReports {
+    let reports = collect_node_reports(context, map, split).await;
+    reports.into_values().flatten().collect()
+}
+
+/// Omits the nodes that have not responded.
+pub(super) async fn collect_node_reports(
+    context: &Context,
+    map: &ShardMap,
+    split: &Split,
+) -> BTreeMap<NodeId, ChildReports> {
     let node_ids: BTreeSet<NodeId> = (list_children(map, split).iter().flatten())
         .map(|replica| replica.node_id)
         .filter(|&node_id| context.cluster.is_node_reachable(node_id))
         .collect();
     let request = &ReportChildren(split.child_id);
-    let calls =
-        (node_ids.into_iter()).map(|id| call_peer(&context.transport, id, request, REPORT_TIMEOUT));
-    (join_all(calls).await.into_iter().flatten())
-        .flat_map(|Tagged(reports)| reports)
-        .collect()
+    let calls = node_ids.into_iter().map(|id| async move {
+        let response = call_peer(&context.transport, id, request, REPORT_TIMEOUT).await;
+        response.map(|Tagged(reports)| (id, reports))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
 }
 
 pub(super) fn get_phase(reports: &ChildReports, replica: &Replica) -> ChildPhase {

@@ -577,7 +577,11 @@ fn recovery_continues_from_the_parent_of_a_survivor_that_has_missed_the_end_of_t
 
 /// One of two survivors lacks the last writes of the parent, and the other has children with them.
 /// With `loses_parent_files`, those children are the only copy of these writes.
-fn check_recovery_with_lagging_survivor(loses_parent_files: bool) {
+/// `interrupt_recovery` gets that other survivor and the lagging one, before any shard is recovered.
+fn check_recovery_with_lagging_survivor(
+    loses_parent_files: bool,
+    interrupt_recovery: impl AsyncFnOnce(&Scenario, &Host, &Host),
+) {
     let layout = Layout::new(5, 1).with_replication_factor(5);
     layout.with_rebuilds().run_scenario(async |scenario| {
         let [first, second, third, current, lagging] = scenario.get_replica_hosts();
@@ -607,6 +611,7 @@ fn check_recovery_with_lagging_survivor(loses_parent_files: bool) {
         scenario
             .retry_request(|node| async move { node.recover_metadata(true).await })
             .await;
+        interrupt_recovery(scenario, &current, &lagging).await;
         for (shard_index, source_id) in [(0, Some(lagging.get_node_id())), (1, None)] {
             let recovery = scenario.retry_request(|node| async move {
                 (node.recover_shard(COLLECTION, ShardId(shard_index), source_id, true)).await
@@ -623,12 +628,37 @@ fn check_recovery_with_lagging_survivor(loses_parent_files: bool) {
 
 #[test]
 fn source_peer_of_one_child_takes_no_write_from_the_parent() {
-    check_recovery_with_lagging_survivor(false);
+    check_recovery_with_lagging_survivor(false, async |_, _, _| ());
 }
 
 #[test]
 fn child_of_a_recovered_parent_copies_a_peer_that_has_an_earlier_cutover() {
-    check_recovery_with_lagging_survivor(true);
+    check_recovery_with_lagging_survivor(true, async |_, _, _| ());
+}
+
+#[test]
+fn child_of_a_recovered_parent_waits_for_a_restarting_peer() {
+    for is_loading in [false, true] {
+        check_recovery_with_lagging_survivor(true, async |_, current, lagging| {
+            let finish = Probe::hold_on_hosts([lagging], "split.finish_child");
+            let recovery = lagging.run_request(async |node| {
+                node.recover_shard(COLLECTION, ShardId(0), None, true).await
+            });
+            assert_unavailable(recovery.await);
+            finish.wait_for_hits(2).await;
+            let opening = Probe::hold_on_hosts([current], "transfer.open_replica");
+            current.machine.kill_process();
+            if is_loading {
+                current.restart_process();
+            }
+            sleep_seconds(5.0).await;
+            drop(finish);
+            sleep_seconds(5.0).await;
+            drop(opening);
+            current.restart_process();
+            sleep_seconds(5.0).await;
+        });
+    }
 }
 
 #[test]
