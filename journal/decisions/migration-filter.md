@@ -42,4 +42,4 @@ nor a change feed, so no pass can prove equality without reading all points. Onl
 | Compare a random sample | Finds a filter that misses a large share, but not one slow writer. |
 | Unlock at once, and then compare the paused source with the target's checksum | Keeps the pause short, but reports the loss when the application already writes, and cannot name the points. |
 | Refuse `--filter` without `--keep-lock` | Fails the documented last step in the middle of a pause. |
-| **A pass that unlocks compares all points** | Its success means an equal copy. It costs what `--update` without changes does, 16.1 s instead of 0.7 s above, and says so at its start. An operator who trusts the filter keeps the lock, and releases it with `--unlock`. |
+| **A pass that unlocks compares all points** | Its success means an equal copy. It costs what `--update` without changes does, 16.1 s instead of 0.7 s above, and says so at its start. An operator who trusts the filter keeps the lock, and releases it with `--unlock --accept-data-loss`. |

@@ -63,7 +63,17 @@ struct ClockReading {
     unix_time: Duration,
     /// The time since `Sample::stable_instant`.
     stable_duration: Duration,
-    confirmed_correction: Option<Offset>,
+    tie_vote: TieVote,
+}
+
+/// Which clock of a tie a node supports.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum TieVote {
+    Neither,
+    /// The one that agrees with the node's own clock plus this correction.
+    Correction(Offset),
+    /// The node has seen votes for both clocks, so they have drifted apart without a jump.
+    Both,
 }
 
 impl Rpc for ReadClock {
@@ -80,8 +90,7 @@ struct Sample {
     instant: Instant,
     /// When the clock's process started, or the clock last jumped or differed from the median.
     stable_instant: Option<Instant>,
-    /// The `State::confirmed_median` of the clock's node minus the clock's offset.
-    confirmed_correction: Option<Offset>,
+    tie_vote: TieVote,
 }
 
 impl Sample {
@@ -120,31 +129,36 @@ impl Sample {
         let max_offset = self.max_offset.min(other.max_offset + correction);
         compute_difference(min_offset.max(max_offset), max_offset)
     }
+
+    fn agrees_with_range(self, other: Self, correction: Offset) -> bool {
+        self.compute_distance(other, correction) <= MAX_AGREEMENT_ERROR
+    }
 }
 
-/// Leaves an odd number of `samples`, or returns the two middle ones if no confirmed time selects one.
-fn break_tie(samples: &mut Vec<Sample>) -> Result<(), [Sample; 2]> {
+/// Leaves an odd number of `samples`. If the votes select none of the two middle ones, returns those, and
+/// whether both have a vote.
+fn break_tie(samples: &mut Vec<Sample>) -> Result<(), ([Sample; 2], bool)> {
     let count = samples.len();
     if count % 2 == 1 {
         return Ok(());
     }
     samples.sort_by_key(|sample| sample.min_offset + sample.max_offset);
     let pair @ [earlier, later] = [samples[count / 2 - 1], samples[count / 2]];
-    let is_confirmed = |candidate: Sample| {
-        samples.iter().any(|&sample| {
-            (sample.confirmed_correction).is_some_and(|correction| {
-                candidate.compute_distance(sample, correction) <= MAX_AGREEMENT_ERROR
-            })
+    let has_vote = |candidate: Sample| {
+        samples.iter().any(|&sample| match sample.tie_vote {
+            TieVote::Neither => false,
+            TieVote::Correction(correction) => candidate.agrees_with_range(sample, correction),
+            TieVote::Both => true,
         })
     };
-    if earlier.compute_distance(later, 0) <= MAX_AGREEMENT_ERROR {
+    if earlier.agrees_with_range(later, 0) {
         // All nodes drop the same clock, which is the one that has been stable for the shortest time.
         samples.sort_by_key(|sample| sample.stable_instant);
     } else {
-        match pair.map(is_confirmed) {
+        match pair.map(has_vote) {
             [true, false] => {}
             [false, true] => samples.reverse(),
-            _ => return Err(pair),
+            [is_contested, _] => return Err((pair, is_contested)),
         }
     }
     samples.pop();
@@ -173,10 +187,12 @@ struct State {
     last_round: Option<(Instant, Offset)>,
     /// The last reading of the cluster's time.
     last_median: Option<(Instant, Offset)>,
-    /// The last reading that had the sample of a peer.
+    /// The last reading that had the sample of a peer, or the local clock if it agreed with that.
     confirmed_median: Option<(Instant, Offset)>,
     /// Since when each reading has been a tie.
     tie_instant: Option<Instant>,
+    /// Both clocks of that tie have had a vote. It must not end when one vote expires.
+    is_tie_contested: bool,
     /// When the cluster's time last jumped.
     jump_instant: Option<Instant>,
     is_outvoted: bool,
@@ -241,7 +257,7 @@ impl ClusterClock {
             ready(ClockReading {
                 unix_time: server.to_unix_time(sample.min_offset, sample.instant),
                 stable_duration: sample.instant - sample.stable_instant.unwrap_or(sample.instant),
-                confirmed_correction: sample.confirmed_correction,
+                tie_vote: sample.tie_vote,
             })
         });
         clock
@@ -355,15 +371,21 @@ impl ClusterClock {
         let offset = to_offset(unix_time) - to_offset(instant - self.start_instant);
         let previous = (state.local_sample)
             .filter(|previous| compute_difference(previous.min_offset, offset) <= MAX_CLOCK_STEP);
-        let confirmed_correction = (state.confirmed_median)
-            .filter(|&(confirmed_instant, _)| instant - confirmed_instant < MAX_ROUND_AGE)
-            .map(|(_, confirmed_offset)| confirmed_offset - offset);
+        let tie_vote = match state.confirmed_median {
+            _ if state.is_tie_contested => TieVote::Both,
+            Some((confirmed_instant, confirmed_offset))
+                if instant - confirmed_instant < MAX_ROUND_AGE =>
+            {
+                TieVote::Correction(confirmed_offset - offset)
+            }
+            _ => TieVote::Neither,
+        };
         *state.local_sample.insert(Sample {
             min_offset: offset,
             max_offset: offset,
             instant,
             stable_instant: previous.map_or(Some(instant), |previous| previous.stable_instant),
-            confirmed_correction,
+            tie_vote,
         })
     }
 
@@ -376,7 +398,8 @@ impl ClusterClock {
         let (mut state, instant) = (self.state.lock(), local_sample.instant);
         let peer_samples = (state.peer_samples.values()).map(|peer| peer.extrapolate_to(instant));
         let mut samples = Vec::from_iter(std::iter::once(local_sample).chain(peer_samples));
-        if let Err([earlier, later]) = break_tie(&mut samples) {
+        if let Err(([earlier, later], is_contested)) = break_tie(&mut samples) {
+            state.is_tie_contested |= is_contested;
             let difference = earlier.compute_distance(later, 0);
             let tie_instant = *state.tie_instant.get_or_insert_with(|| {
                 tracing::warn!(
@@ -392,8 +415,17 @@ impl ClusterClock {
             });
         }
         let offset = compute_median_offset(local_sample.min_offset, &samples);
-        state.tie_instant = None;
-        state.confirmed_median = (!state.peer_samples.is_empty()).then_some((instant, offset));
+        (state.tie_instant, state.is_tie_contested) = (None, false);
+        // A node that voted for its peer's clock would follow that through any slow drift.
+        let confirmed_offset = match (samples.iter()).any(|sample| {
+            (sample.min_offset..=sample.max_offset).contains(&offset)
+                && sample.agrees_with_range(local_sample, 0)
+        }) {
+            true => local_sample.min_offset,
+            false => offset,
+        };
+        state.confirmed_median =
+            (!state.peer_samples.is_empty()).then_some((instant, confirmed_offset));
         // If a clock has been stable at the new offset, this node's monotonic clock has stood still.
         if let Some((previous_instant, previous_offset)) =
             state.last_median.replace((instant, offset))
@@ -480,7 +512,7 @@ impl ClusterClock {
             instant,
             // `None` precedes the start of this machine.
             stable_instant: instant.checked_sub(reading.stable_duration),
-            confirmed_correction: reading.confirmed_correction,
+            tie_vote: reading.tie_vote,
         };
         Some((node_id, sample))
     }

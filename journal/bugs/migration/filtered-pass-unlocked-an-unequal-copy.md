@@ -14,4 +14,7 @@ the target and claimed to have copied the deletions. All three points differed.
 
 **Cost.** That pass reads all points once. A short pause now ends with `--keep-lock` and an explicit `--unlock`.
 
-**Not fixed.** An operator who ends it that way still loses a change that the filter does not select.
+**The plain `--unlock`** then still gave up those changes with exit status 0. It now fails after a filtered pass, until a pass has compared all points or the operator adds
+`--accept-data-loss`. Test: `unlock_after_a_filtered_pass_needs_consent_or_a_comparison_of_all_points`.
+
+**Not fixable.** With that flag, the changes are lost: no pass [can find them](../../decisions/migration-filter.md#the-last-pass) without reading all points.

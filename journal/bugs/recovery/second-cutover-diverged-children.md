@@ -15,6 +15,7 @@ identify its initial state, so Raft saw two matching logs.
 - The parent continues from a survivor with all commands. The option decides only a conflict, because it was meant for one child.
 - A recovered parent can still lack the cutover, if the other survivor has lost the parent's files. So a child of a recovered parent asks its
   peers before it serves. If one serves outside the parent's voters, the child copies that checkpoint. A copy is right whichever cutover it has.
+- The child waits for each such peer that does not answer, or that still has a parent or a checkpoint from which it could serve.
 
 **Rejected by reasoning.**
 
@@ -22,13 +23,15 @@ identify its initial state, so Raft saw two matching logs.
 | --- | --- |
 | Compare the children's version offsets | An offset is the cutover's index, which two cutovers can share. The state machine does not get the term. |
 | Log the cutover's identity in the child | It needs a new command, so it does nothing at cluster version 4. |
-| Wait for every peer of the child | `recover shard` waits for the child, and only it removes a lost peer. |
 
-**A wrong guess.** The second test first passed without the fix. The survivor had rebuilt its parent from its own log and the files of the other, so the test now holds that copy.
+**Wrong guesses.** The wait was first rejected, because `recover shard` waits for the child and seemed to be the only removal of a lost peer. But the recovery of the parent
+has already removed them. Without the wait, the replicas still differed if the survivor with the first cutover was restarting at that moment.
 
-**Cost.** None without a recovery. After one, a survivor may copy a child that it could have derived.
+The second test first passed without the fix. The survivor had rebuilt its parent from its own log and the files of the other, so the test now holds that copy.
 
-**Limit.** The second rule sees only peers that serve at that moment. If the only survivor with the first cutover has lost its parent's files, or is
-outvoted in a conflict, and is also restarting or cut off just then, the replicas can still differ. This was found by reading, and not reproduced.
+**Cost.** None without a recovery. After one, a survivor may copy a child that it could have derived. If an excluded survivor fails before it has answered, the child waits until it returns or is removed.
 
-**Tests.** `source_peer_of_one_child_takes_no_write_from_the_parent` and `child_of_a_recovered_parent_copies_a_peer_that_has_an_earlier_cutover`.
+**Limit.** A peer of release 0.4.0 does not report a checkpoint that it is still loading.
+
+**Tests.** `source_peer_of_one_child_takes_no_write_from_the_parent`, `child_of_a_recovered_parent_copies_a_peer_that_has_an_earlier_cutover` and
+`child_of_a_recovered_parent_waits_for_a_restarting_peer`.

@@ -621,6 +621,10 @@ fn check_recovery_with_lagging_survivor(
         drop((retirement, copy));
         scenario.wait_for_convergence().await;
         scenario.wait_for_equal_replicas().await;
+        if !current.machine.is_running() {
+            // The only copy of the last writes is lost.
+            scenario.upsert_scripted_keys(&lagging).await.unwrap();
+        }
         scenario.read_scripted_keys(&lagging).await.unwrap();
         scenario.end_outage().await;
     });
@@ -636,16 +640,31 @@ fn child_of_a_recovered_parent_copies_a_peer_that_has_an_earlier_cutover() {
     check_recovery_with_lagging_survivor(true, async |_, _, _| ());
 }
 
+async fn recover_parent_and_hold_children(host: &Host) -> Probe {
+    let finish = Probe::hold_on_hosts([host], "split.finish_child");
+    let recovery =
+        host.run_request(async |node| node.recover_shard(COLLECTION, ShardId(0), None, true).await);
+    assert_unavailable(recovery.await);
+    finish.wait_for_hits(2).await;
+    finish
+}
+
+#[test]
+fn removal_of_a_lost_peer_ends_the_wait_of_the_child_of_a_recovered_parent() {
+    check_recovery_with_lagging_survivor(true, async |scenario, current, lagging| {
+        let finish = recover_parent_and_hold_children(lagging).await;
+        current.machine.kill_process();
+        drop(finish);
+        sleep_seconds(6.0).await;
+        (scenario.retry_request(|node| async move { node.recover_metadata(true).await })).await;
+    });
+}
+
 #[test]
 fn child_of_a_recovered_parent_waits_for_a_restarting_peer() {
     for is_loading in [false, true] {
         check_recovery_with_lagging_survivor(true, async |_, current, lagging| {
-            let finish = Probe::hold_on_hosts([lagging], "split.finish_child");
-            let recovery = lagging.run_request(async |node| {
-                node.recover_shard(COLLECTION, ShardId(0), None, true).await
-            });
-            assert_unavailable(recovery.await);
-            finish.wait_for_hits(2).await;
+            let finish = recover_parent_and_hold_children(lagging).await;
             let opening = Probe::hold_on_hosts([current], "transfer.open_replica");
             current.machine.kill_process();
             if is_loading {

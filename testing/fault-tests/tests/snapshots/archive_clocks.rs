@@ -160,6 +160,30 @@ fn confirmed_time_outvotes_a_wrong_clock_beside_a_dead_node() {
 }
 
 #[test]
+fn clock_that_drifts_beside_a_dead_node_dates_no_write() {
+    for (seed, index) in [(1, 0), (1, 1)] {
+        run_simulation(seed, async |simulation| {
+            let fixture = start_scheduled(&simulation, 3).await;
+            let hosts = fixture.cluster.list_hosts();
+            hosts[2].machine.kill_process();
+            sleep(Duration::from_mins(2)).await;
+            for offset_ms in 1..=200 {
+                hosts[index].machine.set_clock_offset_ms(-2 * offset_ms);
+                sleep(Duration::from_secs(1)).await;
+            }
+            hosts[1 - index].restart_process();
+            wait_until(RECOVERY_TIMEOUT, || hosts[1 - index].is_ready()).await;
+            let state = fixture.upsert_and_save(&hosts[0], 0..40, 1).await;
+            fixture.upsert_and_save(&hosts[0], 0..40, 2).await;
+            hosts[2].restart_process();
+            fixture.cluster.wait_for_convergence().await;
+            fixture.wait_for_windows(2).await;
+            fixture.assert_gap(state.time).await;
+        });
+    }
+}
+
+#[test]
 fn only_clock_that_goes_back_during_a_restart_dates_no_write_too_early() {
     run_simulation(1, async |simulation| {
         let fixture = start_scheduled(&simulation, 1).await;
