@@ -49,8 +49,9 @@ must still succeed. Only the last option was built.
 
 - A median counts only if it had a peer's sample, and only for 60 s, because most clocks may have been corrected since. A node that nobody reads would
   then have none, so a peer's call starts a round every 20 s.
-- **Wrong guess.** The first version kept the median itself. Both nodes then followed the older clock through any slow drift. A node whose clock agrees now
-  keeps that clock, so a drift gives each clock a vote. Both nodes then vote for both until the tie ends, or else the later expiry or a restart would decide it.
+- **Wrong guess.** The first version let each vote expire. A slow drift gives each clock a vote, so the later expiry or a restart decided that tie. Both
+  nodes now vote for both clocks until it ends. A node whose clock agrees also keeps that clock instead of the median, or a drift that is slower than a round trip
+  per round would give only the older clock a vote. That follows from reading: the test's drift is faster.
 - One timed-out call makes a tie of three clocks. Reads therefore wait for two further rounds before a write ends a chain.
 - An unstamped write already ended its chain, but an unstamped fence did not, and its effect cannot change. Hence the new stamp `Undated`.
 - Manual backups, deletions and restores of archived times need no exact time, and use the later clock. `latest` is then beyond the archive, and is refused.

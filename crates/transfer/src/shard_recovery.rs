@@ -117,7 +117,8 @@ async fn inspect_replica(
     .is_some_and(|(_, parent)| context.find_replica(parent.key).is_some());
     if is_derived {
         return Err(Error::Unavailable(format!(
-            "Peer {} is still deriving shard {} from the shard that was split. Repeat the request",
+            "Peer {} is still deriving shard {} from the shard that was split. Start or remove \
+             each unreachable peer of the shard, and repeat the request",
             context.cluster.get_node_id(),
             global_shard_id.shard_id
         )));

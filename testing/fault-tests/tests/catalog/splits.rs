@@ -651,12 +651,15 @@ async fn recover_parent_and_hold_children(host: &Host) -> Probe {
 
 #[test]
 fn removal_of_a_lost_peer_ends_the_wait_of_the_child_of_a_recovered_parent() {
-    check_recovery_with_lagging_survivor(true, async |scenario, current, lagging| {
+    check_recovery_with_lagging_survivor(true, async |_, current, lagging| {
         let finish = recover_parent_and_hold_children(lagging).await;
+        let lost_id = current.get_node_id();
         current.machine.kill_process();
         drop(finish);
         sleep_seconds(6.0).await;
-        (scenario.retry_request(|node| async move { node.recover_metadata(true).await })).await;
+        let removal =
+            lagging.run_request(async move |node| node.recover_without_node(lost_id, true).await);
+        removal.await.unwrap();
     });
 }
 
