@@ -137,10 +137,10 @@ impl Sample {
 
 /// Leaves an odd number of `samples`. If the votes select none of the two middle ones, returns those, and
 /// whether both have a vote.
-fn break_tie(samples: &mut Vec<Sample>) -> Result<(), ([Sample; 2], bool)> {
+fn try_break_tie(samples: &mut Vec<Sample>) -> Option<([Sample; 2], bool)> {
     let count = samples.len();
     if count % 2 == 1 {
-        return Ok(());
+        return None;
     }
     samples.sort_by_key(|sample| sample.min_offset + sample.max_offset);
     let pair @ [earlier, later] = [samples[count / 2 - 1], samples[count / 2]];
@@ -158,11 +158,11 @@ fn break_tie(samples: &mut Vec<Sample>) -> Result<(), ([Sample; 2], bool)> {
         match pair.map(has_vote) {
             [true, false] => {}
             [false, true] => samples.reverse(),
-            [is_contested, _] => return Err((pair, is_contested)),
+            [is_contested, _] => return Some((pair, is_contested)),
         }
     }
     samples.pop();
-    Ok(())
+    None
 }
 
 /// Returns `local_offset` if the median of `samples`, whose count is odd, can be equal to it.
@@ -398,7 +398,7 @@ impl ClusterClock {
         let (mut state, instant) = (self.state.lock(), local_sample.instant);
         let peer_samples = (state.peer_samples.values()).map(|peer| peer.extrapolate_to(instant));
         let mut samples = Vec::from_iter(std::iter::once(local_sample).chain(peer_samples));
-        if let Err(([earlier, later], is_contested)) = break_tie(&mut samples) {
+        if let Some(([earlier, later], is_contested)) = try_break_tie(&mut samples) {
             state.is_tie_contested |= is_contested;
             let difference = earlier.compute_distance(later, 0);
             let tie_instant = *state.tie_instant.get_or_insert_with(|| {
