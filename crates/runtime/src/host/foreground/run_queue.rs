@@ -19,9 +19,10 @@ const MAX_LONG_POLL_COUNT: u32 = 3;
 const CLASS_WINDOW_POLL_COUNT: u32 = 16;
 /// Bounds the effect of one preemption on a mean.
 const MAX_POLL_DURATION: Duration = Duration::from_millis(2);
-/// After short tasks have run for this long, a long one has its turn. It is several long polls, because
-/// the short tasks of a saturated node need up to half of its time.
-const SHORT_TIME_SLICE: Duration = Duration::from_millis(5);
+/// While both classes have queued tasks, the short ones get up to this multiple of the time of the long
+/// ones, and `SHORT_TIME_SLICE` in advance. Those of a saturated node need up to half of its time.
+const SHORT_TIME_FACTOR: u32 = 2;
+const SHORT_TIME_SLICE: Duration = Duration::from_millis(4);
 
 pub(super) enum PollHistory {
     /// One bit for each of the task's last polls, which is set if that poll was long.
@@ -61,7 +62,7 @@ pub(super) enum TaskClass {
 pub(super) struct RunQueue<T> {
     tasks: [VecDeque<T>; 2],
     mean_poll_durations: [Duration; 2],
-    /// For how long short tasks have delayed the first long one.
+    /// For how long short tasks have delayed long ones, less the time that long polls have earned them.
     short_run_time: Duration,
 }
 
@@ -89,7 +90,6 @@ impl<T> RunQueue<T> {
         {
             return Some((task, TaskClass::Short));
         }
-        self.short_run_time = Duration::ZERO;
         Some((long_tasks.pop_front()?, TaskClass::Long))
     }
 
@@ -97,9 +97,11 @@ impl<T> RunQueue<T> {
         let mean = &mut self.mean_poll_durations[class as usize];
         *mean = (*mean * (CLASS_WINDOW_POLL_COUNT - 1) + duration.min(MAX_POLL_DURATION))
             / CLASS_WINDOW_POLL_COUNT;
-        if class == TaskClass::Short && !self.tasks[TaskClass::Long as usize].is_empty() {
-            self.short_run_time += duration;
-        }
+        self.short_run_time = match class {
+            _ if self.tasks[TaskClass::Long as usize].is_empty() => Duration::ZERO,
+            TaskClass::Short => self.short_run_time + duration.min(SHORT_TIME_SLICE),
+            TaskClass::Long => (self.short_run_time).saturating_sub(duration * SHORT_TIME_FACTOR),
+        };
     }
 
     /// Whether the queued tasks need another thread, while this one runs a task of `running_class`.
@@ -142,6 +144,25 @@ mod tests {
             Some(index)
         });
         assert_eq!(Vec::from_iter(indexes), [2, 3, 0, 4, 1]);
+    }
+
+    #[test]
+    fn backlogs_of_both_classes_share_the_time_whatever_their_polls_take() {
+        for durations_us in [[100, 20], [100, 1500], [1000, 20]] {
+            let (mut queue, mut run_times) = (RunQueue::new(), [Duration::ZERO; 2]);
+            for class in [Short, Short, Long, Long] {
+                queue.push_task((), class);
+            }
+            for _ in 0..100_000 {
+                let ((), class) = queue.pop_task().unwrap();
+                let duration = Duration::from_micros(durations_us[class as usize]);
+                queue.record_poll(class, duration);
+                queue.push_task((), class);
+                run_times[class as usize] += duration;
+            }
+            let ratio = run_times[0].div_duration_f64(run_times[1]);
+            assert!((1.9..2.1).contains(&ratio), "{durations_us:?}: {ratio}");
+        }
     }
 
     #[test]

@@ -110,7 +110,11 @@ fn message_task_stays_ahead_of_long_tasks_after_long_polls_and_wakeups_during_th
     wait_for_output(executor.spawn_future(async move {
         let long_tasks = Vec::from_iter((0..100).map(|_| {
             let sender = sender.clone();
-            executor.spawn_future(async move { sender.send(TaskClass::Long).unwrap() })
+            executor.spawn_future(async move {
+                // This outweighs one poll of the message task, even a preempted one.
+                thread::sleep(Duration::from_millis(2));
+                sender.send(TaskClass::Long).unwrap();
+            })
         }));
         let message_task = executor.spawn_short_future(async move {
             for _ in 0..10 {
@@ -122,7 +126,6 @@ fn message_task_stays_ahead_of_long_tasks_after_long_polls_and_wakeups_during_th
         message_task.await;
         join_all(long_tasks).await;
     }));
-    // Each poll can use up the time slice of the short tasks.
     let index = receiver.iter().position(|class| class == TaskClass::Short);
     assert!(matches!(index, Some(..=10)), "{index:?}");
 }
