@@ -1,5 +1,7 @@
 //! The codebook and its file format.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use liveshard_model::format::{TAGGED_FILE_VERSION, decode_file_body, select_file_body};
 use liveshard_model::{ClusterVersion, VectorParams};
@@ -27,6 +29,9 @@ pub struct Codebook {
     pub(crate) distortion: Distortion,
     #[serde(skip)]
     pub(crate) is_consistent: bool,
+    /// Caches `estimate_typical_contrast`.
+    #[serde(skip)]
+    pub(crate) typical_contrast: OnceLock<f32>,
 }
 
 impl Codebook {
@@ -39,6 +44,7 @@ impl Codebook {
             estimated_recall: 1.0,
             distortion: Distortion::default(),
             is_consistent: true,
+            typical_contrast: OnceLock::new(),
             space,
             table,
             length_thresholds,
@@ -51,6 +57,11 @@ impl Codebook {
 
     pub fn get_list_count(&self) -> usize {
         self.table.get_list_count()
+    }
+
+    /// Returns the number of lists other than the length lists.
+    pub(crate) fn count_ranked_lists(&self) -> usize {
+        self.get_list_count() - self.length_thresholds.len()
     }
 
     /// The lowest version at which nodes may store the codebook and its codes.

@@ -90,8 +90,8 @@ pub(crate) async fn plan_page(
     let _timer = executor.reader.runtime.start_stage(Stage::Planning);
     let deepest = requests.last().expect("a page has a search");
     let node_count = (executor.reader.read_router).estimate_node_count(&collection.config);
-    let planner = create_planner(executor, collection, deepest).await?;
-    let probe_plan = planner.as_ref().map(ProbePlanner::plan_probes);
+    let mut planner = create_planner(executor, collection, deepest).await?;
+    let probe_plan = planner.as_mut().map(ProbePlanner::plan_probes);
     let sends_vector = node_count <= MAX_SINGLE_PHASE_NODE_COUNT;
     let version = executor.reader.runtime.get_cluster_version();
     let merge = PageMerge::new(
@@ -171,6 +171,7 @@ async fn create_planner(
         codebook: stored,
         vector: request.vector.clone(),
         initial_list_count,
+        difficulty: 1.0,
         cluster_version: reader.runtime.get_cluster_version(),
     }))
 }
@@ -183,18 +184,26 @@ struct ProbePlanner {
     vector: Vector,
     /// The length of the first plan of a class.
     initial_list_count: usize,
+    /// The factor of the latest plan's lists that is due to the query. `lengths` excludes it.
+    difficulty: f32,
     cluster_version: ClusterVersion,
 }
 
 impl ProbePlanner {
-    fn plan_probes(&self) -> CodebookPlan {
+    fn plan_probes(&mut self) -> CodebookPlan {
         let list_count = self.lengths.get_list_count(self.class);
         let list_count = list_count.unwrap_or(self.initial_list_count);
-        let plan = (self.codebook.get_codebook()).plan_list_count(
-            &self.vector,
-            list_count,
-            self.cluster_version,
-        );
+        let (codebook, version) = (self.codebook.get_codebook(), self.cluster_version);
+        self.difficulty = 1.0;
+        let plan = match self.class.round {
+            None | Some(ProbeRound::Converging) => {
+                codebook.plan_list_count(&self.vector, list_count, version)
+            }
+            Some(_) => codebook.plan_budgeted_lists(&self.vector, version, |difficulty| {
+                self.difficulty = difficulty;
+                MAX_PLANNED_LIST_COUNT.min((list_count as f32 * difficulty).ceil() as usize)
+            }),
+        };
         Arc::new((self.codebook.get_hash(), plan))
     }
 }
@@ -205,7 +214,8 @@ impl RoundPlanner for ProbePlanner {
         self.plan_probes()
     }
 
-    fn record_usage(&mut self, usage: PlanUsage) {
+    fn record_usage(&mut self, mut usage: PlanUsage) {
+        usage.list_count = (usage.list_count as f32 / self.difficulty).ceil() as usize;
         self.lengths.record_usage(self.class, usage);
     }
 }

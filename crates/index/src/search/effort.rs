@@ -159,7 +159,7 @@ fn has_rare_terms_under_noise(codebook: &Codebook, vector: &[f32]) -> bool {
 fn compute_median_cosine(codebook: &Codebook, vector: &[f32]) -> f32 {
     let mut point = codebook.space.prepare_point(vector).values;
     normalize_vector(&mut point);
-    let list_count = codebook.get_list_count() - codebook.length_thresholds.len();
+    let list_count = codebook.count_ranked_lists();
     let lists = (0..list_count).step_by(list_count.div_ceil(SAMPLED_CENTROID_COUNT));
     let mut cosines = Vec::from_iter(lists.map(|list| {
         let mut centroid = codebook.table.lists.vectors.decode_vector(list);

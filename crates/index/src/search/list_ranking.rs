@@ -1,6 +1,8 @@
 //! The order in which a query probes the grouped lists, and its encoding in a plan.
 //! See `journal/decisions/compact-plans.md`.
 
+use liveshard_model::ClusterVersion;
+
 use super::ProbePlan;
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
@@ -10,6 +12,9 @@ use crate::space::Query;
 
 /// After its first batch, a ranking grows by at least this many lists, and then doubles.
 const MIN_BATCH_LEN: usize = 28;
+
+/// The first two batches are in the order of their ranks, and have no tiers.
+pub const EXACT_PREFIX_LEN: usize = NEAREST_LIST_COUNT + MIN_BATCH_LEN;
 
 /// The tiers of each later batch end at these eighths of it. The first has no bound, because it holds
 /// the good lists that earlier batches have missed.
@@ -29,6 +34,8 @@ pub struct ListRanking<'a> {
     /// At least the `Query::to_centroid_rank` of each of `lists`. Can be infinite.
     rank_bounds: Vec<f32>,
     plan: &'a ProbePlan,
+    /// Caches `compute_difficulty`.
+    difficulty: Option<f32>,
 }
 
 impl<'a> ListRanking<'a> {
@@ -41,6 +48,7 @@ impl<'a> ListRanking<'a> {
             lists: Vec::new(),
             rank_bounds: Vec::new(),
             plan,
+            difficulty: None,
         }
     }
 
@@ -50,9 +58,13 @@ impl<'a> ListRanking<'a> {
 
     /// Returns the first `count` lists or all of them, and the bounds on their ranks.
     pub fn get_prefix(&mut self, count: usize) -> (&[ListId], &[f32]) {
-        let count =
-            count.min(self.codebook.get_list_count() - self.codebook.length_thresholds.len());
+        let count = count.min(self.codebook.count_ranked_lists());
         self.plan.record_used_lists(count);
+        self.extend_lists(count);
+        (&self.lists[..count], &self.rank_bounds[..count])
+    }
+
+    fn extend_lists(&mut self, count: usize) {
         let missing_count = count.saturating_sub(self.lists.len());
         self.lists.reserve(missing_count + count / 4);
         self.rank_bounds.reserve(missing_count + count / 4);
@@ -61,7 +73,18 @@ impl<'a> ListRanking<'a> {
                 self.rank_batch();
             }
         }
-        (&self.lists[..count], &self.rank_bounds[..count])
+    }
+
+    /// See `Codebook::compute_difficulty`. Returns `None` unless `Codebook::has_difficulty`.
+    pub fn compute_difficulty(&mut self, cluster_version: ClusterVersion) -> Option<f32> {
+        let (codebook, query) = (self.codebook, self.query);
+        if self.difficulty.is_none() && codebook.has_difficulty(query, cluster_version) {
+            // Each budgeted plan has these lists, so they do not count as used.
+            self.extend_lists(EXACT_PREFIX_LEN);
+            let prefix = &self.lists[..EXACT_PREFIX_LEN];
+            self.difficulty = Some(codebook.compute_difficulty(query, prefix));
+        }
+        self.difficulty
     }
 
     /// Returns those of the first `count` lists that are in the tier of the last one, or none if their
@@ -70,9 +93,7 @@ impl<'a> ListRanking<'a> {
         let (lists, bounds) = self.get_prefix(count);
         let tier = bounds.chunk_by(|left, right| left == right).next_back();
         let start = lists.len() - tier.map_or(0, <[f32]>::len);
-        &lists[start
-            .max(NEAREST_LIST_COUNT + MIN_BATCH_LEN)
-            .min(lists.len())..]
+        &lists[start.max(EXACT_PREFIX_LEN).min(lists.len())..]
     }
 
     pub fn encode_prefix(mut self, count: usize) -> Vec<u8> {

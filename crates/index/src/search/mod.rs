@@ -2,6 +2,7 @@
 
 mod allowed_rows;
 mod centroid_range;
+mod difficulty;
 mod effort;
 mod list_filter;
 mod list_ranking;

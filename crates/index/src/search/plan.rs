@@ -10,7 +10,7 @@ use liveshard_model::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use super::effort::{compute_query_metric_deviation, is_sparse_query};
-use super::list_ranking::ListRanking;
+use super::list_ranking::{EXACT_PREFIX_LEN, ListRanking};
 use crate::Codebook;
 use crate::centroids::ScoredList;
 use crate::encoding::find_nearest_lists;
@@ -70,9 +70,36 @@ impl Codebook {
         list_count: usize,
         cluster_version: ClusterVersion,
     ) -> ProbePlan {
+        self.plan_lists(vector, cluster_version, |_| list_count)
+    }
+
+    /// Plans a round of a probe budget. `count_lists` takes the factor by which the difficulty of the query
+    /// multiplies that budget, and returns the lists to plan.
+    pub fn plan_budgeted_lists(
+        &self,
+        vector: &[f32],
+        cluster_version: ClusterVersion,
+        count_lists: impl FnOnce(f32) -> usize,
+    ) -> ProbePlan {
+        self.plan_lists(vector, cluster_version, |ranking| {
+            match ranking.compute_difficulty(cluster_version) {
+                Some(difficulty) => count_lists(difficulty).max(EXACT_PREFIX_LEN),
+                None => count_lists(1.0),
+            }
+        })
+    }
+
+    fn plan_lists(
+        &self,
+        vector: &[f32],
+        cluster_version: ClusterVersion,
+        count_lists: impl FnOnce(&mut ListRanking) -> usize,
+    ) -> ProbePlan {
         let plan = self.plan_query(vector, cluster_version);
         let query = self.unpack_query(&plan);
-        let tiers = ListRanking::new(self, &query, &plan).encode_prefix(list_count);
+        let mut ranking = ListRanking::new(self, &query, &plan);
+        let list_count = count_lists(&mut ranking);
+        let tiers = ranking.encode_prefix(list_count);
         plan.take_used_list_count();
         ProbePlan {
             own_list: (query.is_dot).then(|| self.find_own_list(vector, &query)),

@@ -129,6 +129,7 @@ pub struct Prober<'a, 'b> {
     /// Whether the rules apply that release 0.4.0 lacks. Replicas must agree, so this is false below
     /// cluster version 5.
     has_v5_rules: bool,
+    cluster_version: ClusterVersion,
 }
 
 impl<'a, 'b> Prober<'a, 'b> {
@@ -150,6 +151,7 @@ impl<'a, 'b> Prober<'a, 'b> {
             is_planned: false,
             max_code_count: f32::INFINITY,
             has_v5_rules: cluster_version >= ClusterVersion::V5,
+            cluster_version,
         }
     }
 

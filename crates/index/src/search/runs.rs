@@ -70,14 +70,19 @@ impl<'s> RunReader<'s> {
     /// The probe that holds the middle one of the scanned entries. Progress is counted in entries
     /// because a filter can leave long sequences of lists empty.
     pub fn find_median_probe(&self) -> usize {
-        let mut remaining = (self.count_entries() / 2) as i64;
-        let is_before_median = |count: &&u32| {
+        self.find_quantile_probe(0.5)
+    }
+
+    /// Returns the probe that holds the entry after the first `fraction` of the scanned ones.
+    pub fn find_quantile_probe(&self, fraction: f64) -> usize {
+        let mut remaining = (self.count_entries() as f64 * fraction) as i64;
+        let is_before_quantile = |count: &&u32| {
             remaining -= i64::from(**count);
             remaining >= 0
         };
         self.entry_counts
             .iter()
-            .take_while(is_before_median)
+            .take_while(is_before_quantile)
             .count()
     }
 

@@ -245,14 +245,12 @@ fn recall_holds_under_a_probe_budget() {
     assert_budgeted_recall(&[10, 27, 9, 249]);
 }
 
-/// See `journal/bugs/search/recall-under-a-probe-budget.md`.
 #[test]
-#[should_panic(expected = "for queries of no category")]
 fn recall_holds_for_unrelated_queries_under_a_probe_budget() {
     assert_budgeted_recall(&[14]);
 }
 
-/// Likewise.
+/// See `journal/bugs/search/recall-under-a-probe-budget.md`.
 #[test]
 #[should_panic(expected = "among category 1 and 1% of the others, lazy filter")]
 fn recall_holds_for_a_lazy_filter_on_an_untrained_topic_under_a_probe_budget() {

@@ -7,6 +7,7 @@ use super::budget::{MIN_CODE_BUDGET, MIN_STEP_LIST_COUNT, STEP_ENTRY_COUNT};
 use super::{AbandonReason, CodeBudget, Neighborhood, ProbeOutcome, Prober, Scanner};
 use crate::ScoreEstimate;
 use crate::centroids::ScoredList;
+use crate::search::difficulty::MIN_DIFFICULTY;
 
 /// A budget is the list count of an unfiltered search for this many results.
 const BUDGET_LIMIT: usize = 10;
@@ -37,9 +38,14 @@ const MAX_STEP_GROWTH_FACTOR: usize = 8;
 /// Scanning this many entries in vain costs about as much as one more step.
 const MIN_STEP_ENTRY_COUNT: f32 = 4096.0;
 
-/// A query is hard if one of these fractions of its best rows came from the second half of the scanned
-/// codes. Each applies to a multiple of the limit, since 10 rows alone miss one in five hard queries.
+/// A query is hard if one of these fractions of its best rows came from the late codes of a round.
+/// Each applies to a multiple of the limit, since 10 rows alone miss one in five hard queries.
 const HARD_LATE_FRACTIONS: [(usize, f32); 2] = [(1, 0.3), (3, 0.2)];
+
+/// The fraction of a round's codes that precede the late ones. The second value applies if the round's
+/// lists follow the difficulty of the query, and the query is near a centroid.
+const EARLY_CODE_FRACTION: f64 = 0.5;
+const PREDICTED_EARLY_CODE_FRACTION: f64 = 0.7;
 
 /// `ProbeRound::Converging` may scan this many matching codes in all shards, or the lists of the second
 /// round if those are more.
@@ -117,9 +123,19 @@ impl Prober<'_, '_> {
         self.max_code_count = (planned_count as f32).max(min_count) * self.get_codes_per_list();
     }
 
+    fn compute_difficulty(&mut self) -> Option<f32> {
+        self.ranking.compute_difficulty(self.cluster_version)
+    }
+
     /// Returns the lists of an unfiltered search for 10 results in the round of `budget`.
-    fn count_base_lists(&self, budget: ProbeBudget, effort_factor: f32, row_share: f32) -> f32 {
-        let mut base_count = budget.list_count as f32;
+    fn count_base_lists(
+        &self,
+        budget: ProbeBudget,
+        difficulty: f32,
+        effort_factor: f32,
+        row_share: f32,
+    ) -> f32 {
+        let mut base_count = difficulty * budget.list_count as f32;
         if budget.round == ProbeRound::Second {
             let min_count = MIN_CODE_BUDGET * row_share / self.get_entries_per_list();
             base_count = min_count.max(HARD_QUERY_FACTOR * base_count);
@@ -129,17 +145,23 @@ impl Prober<'_, '_> {
 
     /// Returns the budget of a displaced search. The arguments are those of `probe_planned_lists`.
     pub fn plan_code_budget(
-        &self,
+        &mut self,
         budget: Option<ProbeBudget>,
         effort_factor: f32,
         merged_limit: usize,
         row_share: f32,
     ) -> CodeBudget {
         match budget.filter(|budget| budget.round != ProbeRound::Converging) {
-            Some(budget) => CodeBudget::Planned {
-                base_count: self.count_base_lists(budget, effort_factor, row_share),
-                merged_limit,
-            },
+            Some(budget) => {
+                // Near centroids without matches do not make a query easy.
+                let difficulty = self
+                    .compute_difficulty()
+                    .map_or(1.0, |value| value.max(1.0));
+                CodeBudget::Planned {
+                    base_count: self.count_base_lists(budget, difficulty, effort_factor, row_share),
+                    merged_limit,
+                }
+            }
             None => CodeBudget::Converging { effort_factor },
         }
     }
@@ -153,21 +175,51 @@ impl Prober<'_, '_> {
             .then(|| (self.run_reader.count_entries() as f32 / entry_count).min(1.0))
     }
 
-    /// Whether the order of the lists says little about the query: it is far from all centroids or from
-    /// its best rows, or those are far from their centroids. No late row then reveals the missing ones.
-    fn is_query_distant(&mut self) -> bool {
+    /// Returns the squared distance between the query and its first centroid. The query of a dot product
+    /// has one only if it has a difficulty, and then takes the length of the stored vectors.
+    fn measure_distortion(&mut self) -> Option<f32> {
         let Scanner {
             codebook, query, ..
         } = *self.scanner;
-        // The score of a dot product is no distance.
+        if query.is_dot {
+            self.compute_difficulty()?;
+        }
+        let lists = self.ranking.get_prefix(1).0.iter().copied();
+        let ScoredList { list, score } = codebook.table.lists.score_lists(query, lists)[0];
         if !query.is_dot {
-            let lists = self.ranking.get_prefix(1).0.iter().copied();
-            let nearest = codebook.table.lists.score_lists(query, lists);
-            let distortion = query.tail_length.powi(2) - 2.0 * nearest[0].score;
-            if distortion < MAX_ORDINARY_DISTORTION_RATIO * codebook.get_mean_distortion() {
+            return Some(query.tail_length.powi(2) - 2.0 * score);
+        }
+        let length = codebook.get_max_ordinary_length();
+        let centroid_length = codebook.table.lists.lengths[list as usize];
+        let dot = length * (score - query.zero_score);
+        // A codebook without length lists has no such length.
+        Some(length.powi(2) + centroid_length.powi(2) - 2.0 * dot).filter(|value| value.is_finite())
+    }
+
+    /// Returns the fraction of the scanned codes that precede the late ones.
+    fn choose_early_fraction(&mut self) -> f64 {
+        let max_distortion =
+            MIN_DISTANT_DISTORTION_RATIO * self.scanner.codebook.get_mean_distortion();
+        match self
+            .compute_difficulty()
+            .and_then(|_| self.measure_distortion())
+        {
+            Some(distortion) if distortion <= max_distortion => PREDICTED_EARLY_CODE_FRACTION,
+            _ => EARLY_CODE_FRACTION,
+        }
+    }
+
+    /// Whether the order of the lists says little about the query: it is far from all centroids or from
+    /// its best rows, or those are far from their centroids. No late row then reveals the missing ones.
+    fn is_query_distant(&mut self) -> bool {
+        if let Some(distortion) = self.measure_distortion() {
+            let mean_distortion = self.scanner.codebook.get_mean_distortion();
+            if distortion < MAX_ORDINARY_DISTORTION_RATIO * mean_distortion
+                && !self.scanner.query.is_dot
+            {
                 return false;
             }
-            if distortion > MIN_DISTANT_DISTORTION_RATIO * codebook.get_mean_distortion() {
+            if distortion > MIN_DISTANT_DISTORTION_RATIO * mean_distortion {
                 return true;
             }
         }
@@ -190,9 +242,18 @@ impl Prober<'_, '_> {
         if self.is_scan_requested(effort_factor, row_share) {
             return self.require_scan();
         }
+        // A filter with few matches thus needs no ranking of the lists.
+        let min_base_count =
+            self.count_base_lists(budget, MIN_DIFFICULTY, effort_factor, row_share);
+        let selectivity = self.scanner.sources.get_selectivity();
+        let min_count = count_planned_lists(min_base_count, merged_limit, selectivity);
+        if !self.is_probing_cheaper(min_count as f32)? {
+            return self.require_scan();
+        }
         let list_count = self.scanner.codebook.get_list_count();
         let entries_per_list = self.get_entries_per_list();
-        let base_count = self.count_base_lists(budget, effort_factor, row_share);
+        let difficulty = self.compute_difficulty().unwrap_or(1.0);
+        let base_count = self.count_base_lists(budget, difficulty, effort_factor, row_share);
         let max_step_count = self.count_step_lists();
 
         let may_converge = row_share >= MIN_CONVERGING_SHARE && budget.round != ProbeRound::Second;
@@ -293,7 +354,8 @@ impl Prober<'_, '_> {
     ) {
         self.scanner.scan_queued_entries();
         let probe_count = self.scanner.probe_table.probes.len();
-        let late_probes = self.run_reader.find_median_probe().max(1)..probe_count;
+        let early_fraction = self.choose_early_fraction();
+        let late_probes = self.run_reader.find_quantile_probe(early_fraction).max(1)..probe_count;
         self.scanner.pool.prune_estimates();
         self.scan_unranked_lists(find_own_list);
         if probe_count < self.scanner.codebook.get_list_count() {

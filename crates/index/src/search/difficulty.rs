@@ -1,0 +1,80 @@
+//! Predicts from the nearest centroids how many lists a query needs, relative to a stored vector.
+//! See `journal/decisions/query-difficulty.md`.
+
+use liveshard_model::ClusterVersion;
+
+use super::list_ranking::EXACT_PREFIX_LEN;
+use crate::Codebook;
+use crate::centroids::{ListId, ScoredList};
+use crate::ranking::ListRanker;
+use crate::space::Query;
+
+/// The contrast of a query compares this many nearest lists with the last list of its exact prefix.
+const NEAR_LIST_COUNT: usize = 6;
+
+/// The difficulty is the inverse of the relative contrast to this power, within these bounds.
+const CONTRAST_EXPONENT: f32 = 1.5;
+pub const MIN_DIFFICULTY: f32 = 0.4;
+const MAX_DIFFICULTY: f32 = 32.0;
+/// Added to both contrasts, since the ratio of smaller ones predicts little.
+const CONTRAST_NOISE: f32 = 0.02;
+
+const SAMPLED_CENTROID_COUNT: usize = 65;
+/// A centroid lacks the residual of a stored vector. With this fraction of the mean distortion in
+/// each squared distance, real and generated vectors have a median difficulty of about 1.
+const ADDED_DISTORTION_FRACTION: f32 = 0.2;
+
+impl Codebook {
+    /// Whether the lists of a budgeted search depend on `compute_difficulty`. Release 0.4.0 lacks that
+    /// rule, and the ranks of a dot product with vectors of varying lengths are no distances.
+    pub(super) fn has_difficulty(&self, query: &Query, cluster_version: ClusterVersion) -> bool {
+        cluster_version >= ClusterVersion::V5
+            && (!query.is_dot || query.has_similar_lengths)
+            && self.count_ranked_lists() > EXACT_PREFIX_LEN
+    }
+
+    /// Returns the multiple of the probe budget that `query` gets. `prefix` holds the first
+    /// `EXACT_PREFIX_LEN` lists of its ranking. If those are about equally near, its neighbors
+    /// are spread over many lists.
+    pub(super) fn compute_difficulty(&self, query: &Query, prefix: &[ListId]) -> f32 {
+        let lists = prefix[..NEAR_LIST_COUNT].iter().chain(prefix.last());
+        let lists = self.table.lists.score_lists(query, lists.copied());
+        let typical_contrast =
+            *(self.typical_contrast).get_or_init(|| self.estimate_typical_contrast());
+        // The ranking is approximate, so a contrast can be negative.
+        let contrast = self.compute_contrast(query, &lists, 0.0).max(0.0);
+        let ratio = (typical_contrast + CONTRAST_NOISE) / (contrast + CONTRAST_NOISE);
+        match ratio.powf(CONTRAST_EXPONENT) {
+            difficulty if difficulty.is_nan() => 1.0,
+            difficulty => difficulty.clamp(MIN_DIFFICULTY, MAX_DIFFICULTY),
+        }
+    }
+
+    /// Returns the logarithm of the squared distance of the last of `lists`, divided by the mean of the
+    /// first `NEAR_LIST_COUNT`. `added_distance` is added to half of each.
+    fn compute_contrast(&self, query: &Query, lists: &[ScoredList], added_distance: f32) -> f32 {
+        // A rank is minus half a squared distance, or else a cosine.
+        let max_rank = f32::from(query.has_similar_lengths);
+        let compute_distance = |&ScoredList { list, score }: &ScoredList| {
+            let length = self.table.lists.lengths[list as usize];
+            max_rank - query.to_centroid_rank(score, length) + added_distance
+        };
+        let near_sum: f32 = lists[..NEAR_LIST_COUNT].iter().map(compute_distance).sum();
+        (compute_distance(&lists[lists.len() - 1]) * NEAR_LIST_COUNT as f32 / near_sum).ln()
+    }
+
+    /// Returns the median contrast of stored vectors. A codebook has none of those, so a centroid
+    /// among the other centroids stands in for each.
+    fn estimate_typical_contrast(&self) -> f32 {
+        let list_count = self.count_ranked_lists();
+        let added_distance = 0.5 * ADDED_DISTORTION_FRACTION * self.get_mean_distortion();
+        let lists = (0..list_count).step_by(list_count.div_ceil(SAMPLED_CENTROID_COUNT));
+        let mut contrasts = Vec::from_iter(lists.map(|list| {
+            let query = Query::from_point(self.table.lists.vectors.decode_vector(list));
+            let lists = ListRanker::new(&self.table, &query).take_lists(1 + EXACT_PREFIX_LEN);
+            self.compute_contrast(&query, &lists[1..], added_distance)
+        }));
+        let index = contrasts.len() / 2;
+        *contrasts.select_nth_unstable_by(index, f32::total_cmp).1
+    }
+}
