@@ -7,9 +7,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{
-    ClusterVersion, CollectionId, ContentHash, ProbeBudget, ProbeRound, SearchEffort, VectorName,
-};
+use liveshard_model::{ClusterVersion, CollectionId, ContentHash, VectorName};
 use liveshard_read::SampledQuery;
 use liveshard_routing::{CollectionResult, collect_reports, register_handler};
 use liveshard_shard_map::{Collection, ProbeBudgets};
@@ -21,40 +19,38 @@ use crate::{
     manager::CodebookManager,
     pending_budgets::{OfferBudgets, publish_budgets},
     recall::{LIMIT, RecallProbe, collect_stored_queries, store_recall},
+    recall_curve::RecallCurve,
     schedule::WriteCounters,
     stored_filters::add_stored_filters,
 };
 
-/// A budget rises to the first of these, and falls only if it still reaches the second. The margin above
-/// 0.95 is twice the standard error of `QUERY_COUNT` queries.
-const MIN_RECALL: f32 = 0.965;
-const MIN_RECALL_AFTER_DECREASE: f32 = 0.972;
-/// Later rounds may supply at most this much of that recall. Otherwise the lowest budget would pass, since
-/// it sends most queries to the second round, which costs far more.
-const MAX_LATER_ROUND_GAIN: f32 = 0.03;
-const QUERY_COUNT: usize = 256;
+/// The margin above 0.95 is four standard errors of 256 queries. It also covers the misses of the reference.
+const TARGET_RECALL: f32 = 0.97;
+/// Without a filter and with one. Each frequent kind of filter has a recall of its own, so those need more.
+const QUERY_COUNTS: [usize; 2] = [256, 512];
 /// Fewer sampled queries do not determine a budget.
 const MIN_QUERY_COUNT: usize = 64;
 
 const MIN_LIST_COUNT: u32 = 8;
-const STEP_FACTOR: f32 = 1.3;
-/// Below this recall, a budget doubles instead.
-const MAX_DOUBLING_RECALL: f32 = 0.93;
+/// A published budget within this factor of the calibrated one stays.
+const MAX_TOLERATED_RATIO: f32 = 1.15;
 
-/// The reference search has the second round of a budget this many times as large.
+/// The reference search has the second round of this multiple of the expected budget.
 const REFERENCE_FACTOR: u32 = 4;
 
-/// As multiples of the budget of stored vectors: the lowest budgets until queries are sampled, and the
-/// largest that clients' queries can cause. A codebook starts with the largest, because a collection
-/// without writes keeps its budget.
-const UNSAMPLED_FACTORS: [u32; 2] = [3, 4];
+/// As multiples of the budget of stored vectors: the budget until queries are sampled, and the largest that
+/// clients' queries can cause. A collection without writes keeps the former. Below cluster version 5, hard
+/// queries get no more lists than others, so a codebook starts with the latter.
+const UNSAMPLED_FACTOR: u32 = 3;
 const MAX_SAMPLED_FACTOR: u32 = 6;
+/// Stored vectors in separated clusters need the fewest lists, which says little about other queries.
+const MIN_UNSAMPLED_LIST_COUNT: u32 = MAX_SAMPLED_FACTOR * MIN_LIST_COUNT;
 
 /// A codebook no longer fits the data once stored vectors need this many times their first budget.
 const MAX_BUDGET_GROWTH_FACTOR: u32 = 3;
 
-/// A collection is not green before the first calibration of a codebook, and its searches cost up to six
-/// times too much before the first one on sampled queries. Both run up to this many searches at once.
+/// A collection is not green before the first calibration of a codebook, and its searches probe too many
+/// lists before the first one on sampled queries. Both run up to this many searches at once.
 const MAX_FIRST_CONCURRENCY: usize = 16;
 
 /// The interval between calibrations, and its minimum as a multiple of their duration.
@@ -143,7 +139,7 @@ impl Calibration {
         }
         let start_time = Instant::now();
         let is_reached = |time: Option<Instant>| time.is_none_or(|time| start_time >= time);
-        // The first queries of each kind replace the budget of `UNSAMPLED_FACTORS` without waiting for the interval.
+        // The first queries of each kind replace the budget of `UNSAMPLED_FACTOR` without waiting for the interval.
         let is_due = is_first || is_reached(self.next_calibration_time);
         let kind_count = self.count_sampled_kinds();
         if !is_reached(self.next_check_time) {
@@ -249,7 +245,7 @@ impl Calibration {
         let request = TakeSampledQueries {
             collection_id: collection.id,
             vector_name: vector_name.clone(),
-            count: QUERY_COUNT.div_ceil(node_ids.len()),
+            count: QUERY_COUNTS[1].div_ceil(node_ids.len()),
         };
         let reports = collect_reports(&manager.transport, node_ids, request).await;
         let dimension = collection.config.vectors[vector_name].dimension;
@@ -257,9 +253,9 @@ impl Calibration {
         // A name can have been removed and added again with another dimension.
         for query in (reports.into_iter().flatten()).filter(|query| query.vector.len() == dimension)
         {
-            let queries = &mut self.queries[usize::from(!query.filter.is_empty())];
-            queries.push_front(query);
-            queries.truncate(QUERY_COUNT);
+            let index = usize::from(!query.filter.is_empty());
+            self.queries[index].push_front(query);
+            self.queries[index].truncate(QUERY_COUNTS[index]);
             new_count += 1;
         }
         new_count
@@ -279,7 +275,7 @@ impl Calibration {
         let published = (collection.probe_budgets.get(vector_name))
             .filter(|budgets| budgets.codebook_hash == codebook.hash);
         let stored_queries =
-            collect_stored_queries(manager, collection, vector_name, QUERY_COUNT).await?;
+            collect_stored_queries(manager, collection, vector_name, QUERY_COUNTS[0]).await?;
         let create_benchmark = |queries, own_hit_count| Benchmark {
             probe: RecallProbe {
                 manager,
@@ -287,54 +283,55 @@ impl Calibration {
                 vector_name,
                 limit: LIMIT,
                 own_hit_count,
-                concurrency,
             },
             queries,
-            reference_count: 0,
-            thresholds: Vec::new(),
+            concurrency,
         };
-        let mut stored_benchmark = create_benchmark(&stored_queries, 1);
-        let (first_count, start_count) = (self.stored_list_counts)
-            .map_or((None, 4 * MIN_LIST_COUNT), |(first, latest)| {
-                (Some(first), latest)
-            });
-        // No codebook has more lists than this.
-        let list_counts = (
-            MIN_LIST_COUNT,
-            codebook.trained_vector_count.min(1 << 24) as u32,
-        );
-        let stored_count = match first_count {
-            Some(_) if !is_due => start_count,
-            _ => (stored_benchmark.find_list_count(start_count, list_counts)).await?,
-        };
-        self.stored_list_counts = Some((first_count.unwrap_or(stored_count), stored_count));
-
-        let mut list_counts = UNSAMPLED_FACTORS.map(|factor| factor * stored_count);
-        let (max_count, mut lowest_recall) = (MAX_SAMPLED_FACTOR * stored_count, 1.0_f32);
-        let filtered_queries = match self.queries[1].len() < MIN_QUERY_COUNT {
-            true => {
-                let queries = &stored_queries[..stored_queries.len().min(MIN_QUERY_COUNT)];
-                add_stored_filters(manager, collection, vector_name, queries).await?
+        let vector_count = codebook.trained_vector_count;
+        let stored_count = match self.stored_list_counts {
+            Some((_, latest_count)) if !is_due => latest_count,
+            counts => {
+                // Clustered data needs about the fourth root of its vector count.
+                let guessed_count = (4 * MIN_LIST_COUNT).max(vector_count.isqrt().isqrt() as u32);
+                let expected_count = counts.map_or(guessed_count, |(_, latest)| latest);
+                // No codebook has more lists than this.
+                let range = (MIN_LIST_COUNT, vector_count.min(1 << 24) as u32);
+                let benchmark = create_benchmark(&stored_queries, 1);
+                let (count, _) = (benchmark.find_list_count(expected_count, range, None)).await?;
+                self.stored_list_counts = Some((counts.map_or(count, |(first, _)| first), count));
+                count
             }
+        };
+
+        let max_count = MAX_SAMPLED_FACTOR * stored_count;
+        let unsampled_count = match manager.runtime.get_cluster_version() >= ClusterVersion::V5 {
+            true => (UNSAMPLED_FACTOR * stored_count).max(MIN_UNSAMPLED_LIST_COUNT),
+            false => max_count,
+        };
+        let stored_queries = &stored_queries[..stored_queries.len().min(MIN_QUERY_COUNT)];
+        let filtered_queries = match self.queries[1].len() < MIN_QUERY_COUNT {
+            true => add_stored_filters(manager, collection, vector_name, stored_queries).await?,
             false => Vec::new(),
         };
-        let mut substitutes = [stored_benchmark, create_benchmark(&filtered_queries, 0)];
+        let substitutes = [(stored_queries, 1), (&filtered_queries, 0)];
+        let (mut list_counts, mut lowest_recall) = ([0; 2], 1.0_f32);
         for (index, queries) in self.queries.iter_mut().enumerate() {
-            if queries.len() < MIN_QUERY_COUNT {
+            let published_count = published.map(|budgets| budgets.list_counts[index]);
+            let curve;
+            (list_counts[index], curve) = if queries.len() < MIN_QUERY_COUNT {
                 // Another trainer may have calibrated the published budget on sampled queries.
-                let list_count = published.map_or(max_count, |budgets| budgets.list_counts[index]);
-                list_counts[index] = list_count.clamp(list_counts[index], max_count);
-                let recall =
-                    (substitutes[index].measure_recall(list_count, ProbeRound::All)).await?;
-                lowest_recall = lowest_recall.min(recall);
-                continue;
-            }
-            let mut benchmark = create_benchmark(queries.make_contiguous(), 0);
-            let start_count = published.map_or(list_counts[index], |old| old.list_counts[index]);
-            let range = (stored_count, max_count);
-            list_counts[index] = benchmark.find_list_count(start_count, range).await?;
-            let list_count = published.map_or(list_counts[index], |_| start_count);
-            let recall = (benchmark.measure_recall(list_count, ProbeRound::All)).await?;
+                let count = published_count
+                    .unwrap_or(0)
+                    .clamp(unsampled_count, max_count);
+                let benchmark = create_benchmark(substitutes[index].0, substitutes[index].1);
+                let counts = [published_count.unwrap_or(count)];
+                (count, benchmark.measure_curve(&counts, stored_count).await?)
+            } else {
+                let benchmark = create_benchmark(queries.make_contiguous(), 0);
+                let range = (stored_count, max_count);
+                (benchmark.find_list_count(stored_count, range, published_count)).await?
+            };
+            let recall = curve.get_recall(published_count.unwrap_or(list_counts[index]));
             lowest_recall = lowest_recall.min(recall);
         }
         store_recall(manager, collection, vector_name, lowest_recall);
@@ -347,77 +344,58 @@ impl Calibration {
     }
 }
 
-/// Queries, and their results in a much deeper search.
+/// Queries of one kind.
 struct Benchmark<'a> {
     probe: RecallProbe<'a>,
     queries: &'a [SampledQuery],
-    /// The budget for which `thresholds` were found.
-    reference_count: u32,
-    thresholds: Vec<Option<f32>>,
+    concurrency: usize,
 }
 
 impl Benchmark<'_> {
-    /// Returns a sufficient list count from `min_count` to `max_count`, or else the best one.
+    /// Returns the list count that reaches `TARGET_RECALL`, or else `max_count`, and a curve that includes
+    /// `published_count`. It is at least `min_count`, and at least a quarter of `expected_count`.
     async fn find_list_count(
-        &mut self,
-        start_count: u32,
+        &self,
+        mut expected_count: u32,
         (min_count, max_count): (u32, u32),
-    ) -> CollectionResult<u32> {
-        let mut count = start_count.min(max_count).max(min_count);
-        let mut recall = self.measure_limited_recall(count).await?;
-        while recall >= MIN_RECALL_AFTER_DECREASE && count > min_count {
-            let lower_count = min_count.max((count as f32 / STEP_FACTOR) as u32);
-            let lower_recall = self.measure_limited_recall(lower_count).await?;
-            if lower_recall < MIN_RECALL_AFTER_DECREASE {
-                break;
-            }
-            (count, recall) = (lower_count, lower_recall);
-        }
-        // A larger budget can lower the recall, since fewer queries then get a second round.
-        let mut best = (count, recall);
-        while recall < MIN_RECALL && count < max_count {
-            let factor = if recall < MAX_DOUBLING_RECALL {
-                2.0
-            } else {
-                STEP_FACTOR
+        published_count: Option<u32>,
+    ) -> CollectionResult<(u32, RecallCurve)> {
+        loop {
+            let counts = [1, 2, 4, 8].map(|quarter_count| quarter_count * expected_count / 4);
+            let counts = counts.map(|count| count.min(max_count).max(min_count));
+            let measured_counts = BTreeSet::from_iter(counts.into_iter().chain(published_count));
+            let measured_counts = Vec::from_iter(measured_counts);
+            let curve = self.measure_curve(&measured_counts, expected_count).await?;
+            // Above `counts`, the reference is too shallow.
+            let count = match curve.find_list_count(TARGET_RECALL) {
+                Some(count) if count <= counts[3] => count.max(min_count),
+                _ if counts[3] >= max_count => counts[3],
+                _ => {
+                    expected_count = max_count.div_ceil(2).min(4 * expected_count);
+                    continue;
+                }
             };
-            count = max_count.min((count as f32 * factor) as u32);
-            recall = self.measure_limited_recall(count).await?;
-            if recall > best.1 {
-                best = (count, recall);
-            }
+            let is_tolerated = |&published: &u32| {
+                published.max(count) as f32 <= MAX_TOLERATED_RATIO * published.min(count) as f32
+            };
+            return Ok((published_count.filter(is_tolerated).unwrap_or(count), curve));
         }
-        Ok(best.0)
     }
 
-    /// Returns the recall with at most `MAX_LATER_ROUND_GAIN`. It may be too high if it is below `MIN_RECALL`.
-    async fn measure_limited_recall(&mut self, list_count: u32) -> CollectionResult<f32> {
-        let first_recall = self.measure_recall(list_count, ProbeRound::First).await?;
-        let max_recall = first_recall + MAX_LATER_ROUND_GAIN;
-        if max_recall < MIN_RECALL {
-            return Ok(max_recall);
-        }
-        if first_recall >= MIN_RECALL_AFTER_DECREASE {
-            return Ok(first_recall);
-        }
-        Ok(max_recall.min(self.measure_recall(list_count, ProbeRound::All).await?))
-    }
-
-    async fn measure_recall(
-        &mut self,
-        list_count: u32,
-        round: ProbeRound,
-    ) -> CollectionResult<f32> {
-        let create_effort =
-            |list_count, round| SearchEffort::Budgeted(100, ProbeBudget { list_count, round });
-        if list_count > 2 * self.reference_count {
-            let effort = create_effort(REFERENCE_FACTOR * list_count, ProbeRound::Second);
-            self.thresholds = self.probe.find_thresholds(self.queries, effort).await?;
-            self.reference_count = list_count;
-        }
-        let effort = create_effort(list_count, round);
-        (self.probe)
-            .measure_recall(self.queries, &self.thresholds, effort)
-            .await
+    async fn measure_curve(
+        &self,
+        list_counts: &[u32],
+        expected_count: u32,
+    ) -> CollectionResult<RecallCurve> {
+        let Self { probe, queries, .. } = self;
+        let reference_count = REFERENCE_FACTOR * expected_count;
+        RecallCurve::measure_queries(
+            probe,
+            queries,
+            list_counts,
+            reference_count,
+            self.concurrency,
+        )
+        .await
     }
 }

@@ -10,6 +10,7 @@ mod manager;
 mod miss_counts;
 mod pending_budgets;
 mod recall;
+mod recall_curve;
 mod residual_sampling;
 mod sampling;
 mod schedule;

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_index::compute_scan_effort;
 use liveshard_model::{
     CollectionId, Filter, QueryRequest, QueryTarget, SearchEffort, VectorInput, VectorName,
@@ -158,11 +157,16 @@ async fn measure_recall(
         vector_name,
         limit: LIMIT + 1,
         own_hit_count: 1,
-        concurrency: 1,
     };
     let queries = collect_stored_queries(manager, collection, vector_name, query_count).await?;
-    let thresholds = probe.find_thresholds(&queries, reference_effort).await?;
-    (probe.measure_recall(&queries, &thresholds, SearchEffort::Default)).await
+    let mut miss_counts = MissCounts::default();
+    for query in &queries {
+        if let Some(threshold) = probe.find_threshold(query, reference_effort).await? {
+            let miss_count = (probe.count_misses(query, threshold, SearchEffort::Default)).await?;
+            miss_counts.add_search(&query.filter, miss_count);
+        }
+    }
+    Ok(miss_counts.compute_recall(probe.count_neighbors()))
 }
 
 pub(crate) async fn collect_stored_queries(
@@ -189,61 +193,36 @@ pub(crate) struct RecallProbe<'a> {
     pub limit: usize,
     /// 1 for stored vectors, of which one hit is normally the vector itself.
     pub own_hit_count: usize,
-    /// The number of simultaneous searches. With 1, client requests do not wait.
-    pub concurrency: usize,
 }
 
 impl RecallProbe<'_> {
-    /// Returns the similarity of each query's last hit, or `None` if it has too few.
-    pub async fn find_thresholds(
-        &self,
-        queries: &[SampledQuery],
-        effort: SearchEffort,
-    ) -> CollectionResult<Vec<Option<f32>>> {
-        let results = (self.search_queries(&Vec::from_iter(queries), effort, 0)).await?;
-        let get_last = |similarities: &Vec<f32>| similarities.get(self.limit - 1).copied();
-        Ok(results.iter().map(get_last).collect())
+    pub fn count_neighbors(&self) -> usize {
+        self.limit - self.own_hit_count
     }
 
-    pub async fn measure_recall(
+    /// Returns the similarity of the last hit of `query`, or `None` if it has too few.
+    pub async fn find_threshold(
         &self,
-        queries: &[SampledQuery],
-        thresholds: &[Option<f32>],
+        query: &SampledQuery,
         effort: SearchEffort,
-    ) -> CollectionResult<f32> {
+    ) -> CollectionResult<Option<f32>> {
+        let similarities = self.search_similarities(query, effort, 0).await?;
+        Ok(similarities.get(self.limit - 1).copied())
+    }
+
+    /// Returns how many hits of `query` are below `threshold`, or lacking from a short result.
+    pub async fn count_misses(
+        &self,
+        query: &SampledQuery,
+        threshold: f32,
+        effort: SearchEffort,
+    ) -> CollectionResult<usize> {
         let failpoints = self.manager.runtime.get_failpoints();
         let injected_miss_count =
             20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
-        let neighbor_count = self.limit - self.own_hit_count;
-        let (queries, thresholds): (Vec<_>, Vec<f32>) = (queries.iter().zip(thresholds))
-            .filter_map(|(query, &threshold)| Some((query, threshold?)))
-            .unzip();
-        let results = (self.search_queries(&queries, effort, injected_miss_count)).await?;
-        let mut miss_counts = MissCounts::default();
-        for ((query, similarities), threshold) in queries.iter().zip(results).zip(thresholds) {
-            // A hit that a short result lacks is a miss too.
-            let found_count = similarities
-                .iter()
-                .filter(|&&value| value >= threshold)
-                .count();
-            miss_counts.add_search(
-                &query.filter,
-                (self.limit - found_count).min(neighbor_count),
-            );
-        }
-        Ok(miss_counts.compute_recall(neighbor_count))
-    }
-
-    async fn search_queries(
-        &self,
-        queries: &[&SampledQuery],
-        effort: SearchEffort,
-        offset: usize,
-    ) -> CollectionResult<Vec<Vec<f32>>> {
-        let searches =
-            (queries.iter()).map(|query| self.search_similarities(query, effort, offset));
-        let searches = stream::iter(Vec::from_iter(searches));
-        searches.buffered(self.concurrency).try_collect().await
+        let similarities = (self.search_similarities(query, effort, injected_miss_count)).await?;
+        let found_count = (similarities.iter().filter(|&&value| value >= threshold)).count();
+        Ok((self.limit - found_count).min(self.count_neighbors()))
     }
 
     /// Returns the scores of the hits, negated if lower is better.
