@@ -29,7 +29,7 @@ const MAX_CLASS_COUNT: usize = 2_048;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SearchClass {
     codebook_hash: ContentHash,
-    has_filter: bool,
+    pub has_filter: bool,
     match_count: Option<u32>,
     depth: Option<u32>,
     effort_percent: Option<u32>,

@@ -199,10 +199,15 @@ impl ProbePlanner {
             None | Some(ProbeRound::Converging) => {
                 codebook.plan_list_count(&self.vector, list_count, version)
             }
-            Some(_) => codebook.plan_budgeted_lists(&self.vector, version, |difficulty| {
-                self.difficulty = difficulty;
-                MAX_PLANNED_LIST_COUNT.min((list_count as f32 * difficulty).ceil() as usize)
-            }),
+            Some(_) => codebook.plan_budgeted_lists(
+                &self.vector,
+                self.class.has_filter,
+                version,
+                |difficulty| {
+                    self.difficulty = difficulty;
+                    MAX_PLANNED_LIST_COUNT.min((list_count as f32 * difficulty).ceil() as usize)
+                },
+            ),
         };
         Arc::new((self.codebook.get_hash(), plan))
     }

@@ -14,15 +14,24 @@ const NEAR_LIST_COUNT: usize = 6;
 
 /// The difficulty is the inverse of the relative contrast to this power, within these bounds.
 const CONTRAST_EXPONENT: f32 = 1.5;
-pub const MIN_DIFFICULTY: f32 = 0.4;
+const MIN_DIFFICULTY: f32 = 0.4;
 const MAX_DIFFICULTY: f32 = 32.0;
 /// Added to both contrasts, since the ratio of smaller ones predicts little.
 const CONTRAST_NOISE: f32 = 0.02;
+
+/// Real embeddings have a typical contrast of 0.3, and uniform vectors of 96 dimensions 0.13.
+const MIN_CLUSTERED_CONTRAST: f32 = 0.18;
 
 const SAMPLED_CENTROID_COUNT: usize = 65;
 /// A centroid lacks the residual of a stored vector. With this fraction of the mean distortion in
 /// each squared distance, real and generated vectors have a median difficulty of about 1.
 const ADDED_DISTORTION_FRACTION: f32 = 0.2;
+
+/// Returns the lowest multiple of the probe budget that a query gets. A filter can exclude the cluster that
+/// makes a query easy.
+pub fn get_min_difficulty(is_filtered: bool) -> f32 {
+    if is_filtered { 1.0 } else { MIN_DIFFICULTY }
+}
 
 impl Codebook {
     /// Whether the lists of a budgeted search depend on `compute_difficulty`. Release 0.4.0 lacks that
@@ -33,21 +42,28 @@ impl Codebook {
             && self.count_ranked_lists() > EXACT_PREFIX_LEN
     }
 
-    /// Returns the multiple of the probe budget that `query` gets. `prefix` holds the first
+    /// Returns the multiple of the probe budget that `query` needs. `prefix` holds the first
     /// `EXACT_PREFIX_LEN` lists of its ranking. If those are about equally near, its neighbors
     /// are spread over many lists.
     pub(super) fn compute_difficulty(&self, query: &Query, prefix: &[ListId]) -> f32 {
         let lists = prefix[..NEAR_LIST_COUNT].iter().chain(prefix.last());
         let lists = self.table.lists.score_lists(query, lists.copied());
-        let typical_contrast =
-            *(self.typical_contrast).get_or_init(|| self.estimate_typical_contrast());
         // The ranking is approximate, so a contrast can be negative.
         let contrast = self.compute_contrast(query, &lists, 0.0).max(0.0);
-        let ratio = (typical_contrast + CONTRAST_NOISE) / (contrast + CONTRAST_NOISE);
+        let ratio = (self.get_typical_contrast() + CONTRAST_NOISE) / (contrast + CONTRAST_NOISE);
         match ratio.powf(CONTRAST_EXPONENT) {
             difficulty if difficulty.is_nan() => 1.0,
-            difficulty => difficulty.clamp(MIN_DIFFICULTY, MAX_DIFFICULTY),
+            difficulty => difficulty.min(MAX_DIFFICULTY),
         }
+    }
+
+    /// Whether the nearest centroids of stored vectors are much nearer than the next ones.
+    pub(super) fn has_clusters(&self) -> bool {
+        self.get_typical_contrast() >= MIN_CLUSTERED_CONTRAST
+    }
+
+    fn get_typical_contrast(&self) -> f32 {
+        *(self.typical_contrast).get_or_init(|| self.estimate_typical_contrast())
     }
 
     /// Returns the logarithm of the squared distance of the last of `lists`, divided by the mean of the

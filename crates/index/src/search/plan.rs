@@ -9,6 +9,7 @@ use bytes::Bytes;
 use liveshard_model::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
+use super::difficulty::get_min_difficulty;
 use super::effort::{compute_query_metric_deviation, is_sparse_query};
 use super::list_ranking::{EXACT_PREFIX_LEN, ListRanking};
 use crate::Codebook;
@@ -78,12 +79,14 @@ impl Codebook {
     pub fn plan_budgeted_lists(
         &self,
         vector: &[f32],
+        is_filtered: bool,
         cluster_version: ClusterVersion,
         count_lists: impl FnOnce(f32) -> usize,
     ) -> ProbePlan {
         self.plan_lists(vector, cluster_version, |ranking| {
             match ranking.compute_difficulty(cluster_version) {
-                Some(difficulty) => count_lists(difficulty).max(EXACT_PREFIX_LEN),
+                Some(difficulty) => count_lists(difficulty.max(get_min_difficulty(is_filtered)))
+                    .max(EXACT_PREFIX_LEN),
                 None => count_lists(1.0),
             }
         })

@@ -4,7 +4,9 @@
 //! have matches, and counts their codes. See `journal/decisions/displaced-searches.md`.
 
 use super::budget::{BUDGET_GROWTH_FACTOR, MAX_FINAL_LATE_RATIO, MIN_STEP_LIST_COUNT};
-use super::planned::{MAX_CODE_FACTOR, MIN_CODE_FRACTION, count_planned_codes};
+use super::planned::{
+    EARLY_CODE_FRACTION, MAX_CODE_FACTOR, MIN_CODE_FRACTION, count_planned_codes,
+};
 use super::{AbandonReason, Neighborhood, ProbeOutcome, Prober, Scanner};
 use crate::centroids::ScoredList;
 use crate::ranking::ListRanker;
@@ -193,7 +195,9 @@ impl Prober<'_, '_> {
             self.scanner.scan_queued_entries();
         }
         match budget {
-            CodeBudget::Planned { .. } => self.finish_round(find_own_list, Self::has_distant_rows),
+            CodeBudget::Planned { .. } => {
+                self.finish_round(find_own_list, EARLY_CODE_FRACTION, Self::has_distant_rows)
+            }
             CodeBudget::Converging { .. } => self.scan_unranked_lists(find_own_list),
         }
         Ok(ProbeOutcome::Complete)

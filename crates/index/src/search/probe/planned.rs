@@ -7,7 +7,7 @@ use super::budget::{MIN_CODE_BUDGET, MIN_STEP_LIST_COUNT, STEP_ENTRY_COUNT};
 use super::{AbandonReason, CodeBudget, Neighborhood, ProbeOutcome, Prober, Scanner};
 use crate::ScoreEstimate;
 use crate::centroids::ScoredList;
-use crate::search::difficulty::MIN_DIFFICULTY;
+use crate::search::difficulty::get_min_difficulty;
 
 /// A budget is the list count of an unfiltered search for this many results.
 const BUDGET_LIMIT: usize = 10;
@@ -43,8 +43,8 @@ const MIN_STEP_ENTRY_COUNT: f32 = 4096.0;
 const HARD_LATE_FRACTIONS: [(usize, f32); 2] = [(1, 0.3), (3, 0.2)];
 
 /// The fraction of a round's codes that precede the late ones. The second value applies if the round's
-/// lists follow the difficulty of the query, and the query is near a centroid.
-const EARLY_CODE_FRACTION: f64 = 0.5;
+/// lists follow the difficulty of the query, and the query is near a centroid of clustered vectors.
+pub(super) const EARLY_CODE_FRACTION: f64 = 0.5;
 const PREDICTED_EARLY_CODE_FRACTION: f64 = 0.7;
 
 /// `ProbeRound::Converging` may scan this many matching codes in all shards, or the lists of the second
@@ -124,7 +124,12 @@ impl Prober<'_, '_> {
     }
 
     fn compute_difficulty(&mut self) -> Option<f32> {
-        self.ranking.compute_difficulty(self.cluster_version)
+        let difficulty = self.ranking.compute_difficulty(self.cluster_version)?;
+        Some(difficulty.max(self.get_min_difficulty()))
+    }
+
+    fn get_min_difficulty(&self) -> f32 {
+        get_min_difficulty(self.scanner.filter.is_some() || self.scanner.sources.is_filtered())
     }
 
     /// Returns the lists of an unfiltered search for 10 results in the round of `budget`.
@@ -153,10 +158,7 @@ impl Prober<'_, '_> {
     ) -> CodeBudget {
         match budget.filter(|budget| budget.round != ProbeRound::Converging) {
             Some(budget) => {
-                // Near centroids without matches do not make a query easy.
-                let difficulty = self
-                    .compute_difficulty()
-                    .map_or(1.0, |value| value.max(1.0));
+                let difficulty = self.compute_difficulty().unwrap_or(1.0);
                 CodeBudget::Planned {
                     base_count: self.count_base_lists(budget, difficulty, effort_factor, row_share),
                     merged_limit,
@@ -198,14 +200,14 @@ impl Prober<'_, '_> {
 
     /// Returns the fraction of the scanned codes that precede the late ones.
     fn choose_early_fraction(&mut self) -> f64 {
-        let max_distortion =
-            MIN_DISTANT_DISTORTION_RATIO * self.scanner.codebook.get_mean_distortion();
-        match self
-            .compute_difficulty()
-            .and_then(|_| self.measure_distortion())
-        {
-            Some(distortion) if distortion <= max_distortion => PREDICTED_EARLY_CODE_FRACTION,
-            _ => EARLY_CODE_FRACTION,
+        let codebook = self.scanner.codebook;
+        let max_distortion = MIN_DISTANT_DISTORTION_RATIO * codebook.get_mean_distortion();
+        let is_predicted = self.compute_difficulty().is_some()
+            && codebook.has_clusters()
+            && (self.measure_distortion()).is_some_and(|distortion| distortion <= max_distortion);
+        match is_predicted {
+            true => PREDICTED_EARLY_CODE_FRACTION,
+            false => EARLY_CODE_FRACTION,
         }
     }
 
@@ -244,7 +246,7 @@ impl Prober<'_, '_> {
         }
         // A filter with few matches thus needs no ranking of the lists.
         let min_base_count =
-            self.count_base_lists(budget, MIN_DIFFICULTY, effort_factor, row_share);
+            self.count_base_lists(budget, self.get_min_difficulty(), effort_factor, row_share);
         let selectivity = self.scanner.sources.get_selectivity();
         let min_count = count_planned_lists(min_base_count, merged_limit, selectivity);
         if !self.is_probing_cheaper(min_count as f32)? {
@@ -342,7 +344,8 @@ impl Prober<'_, '_> {
                 self.scanner.scan_queued_entries();
             }
         }
-        self.finish_round(find_own_list, Self::is_query_distant);
+        let early_fraction = self.choose_early_fraction();
+        self.finish_round(find_own_list, early_fraction, Self::is_query_distant);
         Ok(ProbeOutcome::Complete)
     }
 
@@ -350,11 +353,11 @@ impl Prober<'_, '_> {
     pub(super) fn finish_round(
         &mut self,
         find_own_list: impl FnOnce() -> ScoredList,
+        early_fraction: f64,
         is_distant: fn(&mut Self) -> bool,
     ) {
         self.scanner.scan_queued_entries();
         let probe_count = self.scanner.probe_table.probes.len();
-        let early_fraction = self.choose_early_fraction();
         let late_probes = self.run_reader.find_quantile_probe(early_fraction).max(1)..probe_count;
         self.scanner.pool.prune_estimates();
         self.scan_unranked_lists(find_own_list);
