@@ -44,3 +44,8 @@ That is **slower than 0.4.0**, which saturated at 5,400 to 7,600/s and scanned i
 Wrong guess: that routing within a set was the gap. All three machines of the weakest set had 0.2 to 0.4 idle cores.
 
 A first upload failed. One coordinator's heartbeats were late for over a second, so it took itself for the minority of two shards, and answered two upserts with 504. The measured upload omitted that coordinator.
+
+## Question of the second run
+
+The budget, the scans, delegation, barriers, heartbeats and the training have changed, each measured alone in the simulator or on one machine. Do they add up on unequal machines, which flush interval and
+how many delegates are best there, and what limits the capacity next?
