@@ -217,7 +217,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A restore erased writes that were acknowledged after a recovery of its shard](bugs/backups/recovery-during-restore.md)
 - [A rejected write blocked a shard restore](bugs/backups/rejected-write-blocked-restore.md)
 - [The removal of a drained node destroyed snapshots](bugs/backups/removal-destroyed-snapshots.md)
-- [A restarted node adopts the one wrong clock of three](bugs/backups/restarted-node-adopts-wrong-clock.md)
+- [A restarted node adopted the one wrong clock of three](bugs/backups/restarted-node-adopts-wrong-clock.md)
 - [A shard restore after a recovery from a survivor restored nothing](bugs/backups/restore-after-survivor-recovery.md)
 - [`liveshard restore` failed during a metadata outage, although the restore completed](bugs/backups/restore-command-during-outage.md)
 - [A restore was reported as complete before it could be read](bugs/backups/restore-completion.md)
