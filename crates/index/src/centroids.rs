@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use liveshard_rows::{prefetch_slice, run_vectorized};
+use liveshard_rows::{prefetch_pages, prefetch_slice, run_vectorized};
 use serde::{Deserialize, Serialize};
 
 use crate::codes::{MAX_WIDE_LIST_COUNT, Residual};
@@ -100,7 +100,17 @@ impl Centroids {
 
     /// Sets the exact score of each element of `lists`.
     pub fn compute_scores(&self, query: &Query, lists: &mut [ScoredList]) {
+        if lists.is_empty() {
+            return;
+        }
         let indexes = lists.iter().map(|scored| scored.list as usize);
+        if !query.is_dot {
+            prefetch_pages(
+                indexes
+                    .clone()
+                    .map(|index| &raw const self.squared_norms[index]),
+            );
+        }
         let dots = self.vectors.compute_dots(indexes, &query.fine_vector);
         for (scored, dot) in lists.iter_mut().zip(dots) {
             scored.score = dot;

@@ -39,7 +39,7 @@ pub fn take_best_indexes(keys: &mut [i32], count: usize, min_key: i32) -> Vec<us
     if count_keys(keys, min_key) / 4 > count {
         min_key = min_key.max(find_lower_bound(keys, count));
     }
-    let mut indexes = Vec::new();
+    let mut indexes = Vec::with_capacity(keys.len().min(count.saturating_mul(4)));
     select_keys(keys, min_key, &mut indexes);
     if indexes.len() > count {
         let mut selected_keys = Vec::from_iter(indexes.iter().map(|&index| keys[index as usize]));

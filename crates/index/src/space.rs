@@ -7,7 +7,7 @@
 mod packed_query;
 
 use liveshard_model::{Distance, VectorParams};
-use liveshard_rows::run_vectorized;
+use liveshard_rows::{prefetch_address, run_vectorized};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -399,7 +399,7 @@ impl QuantizedVectors {
     /// The dot products of `vector` with the vectors at `indexes`.
     pub fn compute_dots(
         &self,
-        indexes: impl ExactSizeIterator<Item = usize>,
+        indexes: impl ExactSizeIterator<Item = usize> + Clone,
         vector: &FineVector,
     ) -> Vec<f32> {
         assert_eq!(
@@ -408,17 +408,13 @@ impl QuantizedVectors {
             "wrong vector dimension"
         );
         let mut batch = RecordBatch::new(self.dimension, indexes.len());
-        let mut dots: Vec<f32> = indexes
-            .map(|index| {
-                batch.push_record(bytemuck::cast_slice(&self.levels), index);
-                self.steps[index]
-            })
-            .collect();
-        let mut sums = vec![0; dots.len()];
-        kernels::sum_products(&vector.levels, &batch, &mut sums);
-        for (dot, sum) in dots.iter_mut().zip(sums) {
-            *dot *= sum as f32 * vector.step;
+        for index in indexes.clone() {
+            batch.push_record(bytemuck::cast_slice(&self.levels), index);
+            prefetch_address(&self.steps[index]);
         }
-        dots
+        let mut sums = vec![0; batch.len()];
+        kernels::sum_products(&vector.levels, &batch, &mut sums);
+        let scale_sum = |(index, sum): (usize, i32)| self.steps[index] * (sum as f32 * vector.step);
+        indexes.zip(sums).map(scale_sum).collect()
     }
 }

@@ -78,6 +78,11 @@ impl<'a> BoundFilter<'a> {
         prefetch_lookups(lookups);
     }
 
+    /// Whether the indexes decide every row.
+    pub fn is_exact(&self) -> bool {
+        self.is_exact
+    }
+
     /// Whether only the payload decides `row`, which must be a possible match.
     pub fn is_unverified(&self, row: Row) -> bool {
         !self.is_exact && !self.expression.matches_row(Threshold::Certain, row)

@@ -66,6 +66,8 @@ pub(crate) struct CandidateSet {
     indexed: Vec<(Candidate, Option<ScoreEstimate>)>,
     /// Shard indexes with rows that are all scored. Bitsets bound the memory of a full scan.
     scanned: Vec<(usize, RowSet)>,
+    /// Whether all rows are known to match the filter, without a test of their payloads.
+    pub is_verified: bool,
 }
 
 impl CandidateSet {
@@ -315,6 +317,7 @@ impl Planner<'_> {
         Ok(CandidateSet {
             indexed: self.search_groups(groups, None)?,
             scanned: self.select_unindexed_rows(is_match),
+            is_verified: filters.is_known_exact(),
         })
     }
 
@@ -351,6 +354,7 @@ impl Planner<'_> {
         Ok(CandidateSet {
             indexed,
             scanned: self.select_unindexed_rows(is_match),
+            is_verified: !is_filtered,
         })
     }
 
@@ -389,6 +393,7 @@ impl Planner<'_> {
             return Ok(CandidateSet {
                 indexed: Vec::new(),
                 scanned: scanned.collect(),
+                is_verified: false,
             });
         }
         let mut groups = Vec::with_capacity(self.columns.len());
@@ -412,6 +417,7 @@ impl Planner<'_> {
                 .iterate_unindexed_rows()
                 .map(|(shard_index, rows)| (shard_index, restrict_rows(shard_index, rows)))
                 .collect(),
+            is_verified: false,
         })
     }
 

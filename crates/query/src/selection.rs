@@ -339,4 +339,9 @@ impl<'a> ShardFilters<'a> {
         self.filters[shard_index]
             .get_or_init(|| compiled_filter.bind_to_shard(&*views[shard_index]))
     }
+
+    /// Whether the filter is bound to all shards, and their indexes decide every row.
+    pub fn is_known_exact(&self) -> bool {
+        (self.filters.iter()).all(|filter| filter.get().is_some_and(BoundFilter::is_exact))
+    }
 }

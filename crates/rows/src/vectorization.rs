@@ -26,7 +26,7 @@ pub fn run_vectorized<T>(function: impl FnOnce() -> T) -> T {
     function()
 }
 
-/// Appends `create_value(0..count)`, and may call it with up to 8 further indexes. Writing whole
+/// Appends `create_value(0..count)`, in ascending order, and may call it with up to 8 further indexes. Writing whole
 /// blocks avoids a mispredicted loop exit for each short sequence.
 #[inline(always)]
 pub fn extend_in_blocks<T: Copy>(

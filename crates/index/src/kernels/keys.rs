@@ -1,6 +1,8 @@
 //! Selection and sorting of integer keys by counting, which needs almost no unpredictable branch.
 
-use std::hint::select_unpredictable;
+use std::{cell::Cell, hint::select_unpredictable};
+
+use liveshard_rows::extend_in_blocks;
 
 /// How many keys `rank_keys` compares with each other key at once.
 const RANK_BLOCK_LEN: usize = 32;
@@ -15,21 +17,39 @@ pub fn count_keys(keys: &[i32], min_key: i32) -> usize {
 
 #[inline(always)]
 pub fn select_keys(keys: &[i32], min_key: i32, indexes: &mut Vec<u32>) {
-    let (blocks, tail) = keys.as_chunks::<32>();
-    let mut append_block = |block: &[i32], first_index: usize| {
-        let mut mask = 0;
-        for (offset, &key) in block.iter().enumerate() {
-            mask |= u32::from(key >= min_key) << offset;
-        }
-        while mask != 0 {
-            indexes.push(first_index as u32 + mask.trailing_zeros());
-            mask &= mask - 1;
-        }
+    select_by_masks(keys, min_key, indexes, |block| compare_keys(block, min_key));
+}
+
+/// Returns the mask of those of up to 64 `keys` that are at least `min_key`.
+#[inline(always)]
+fn compare_keys(keys: &[i32], min_key: i32) -> u64 {
+    let bits = keys.iter().enumerate();
+    bits.fold(0, |mask, (offset, &key)| {
+        mask | u64::from(key >= min_key) << offset
+    })
+}
+
+/// `compare_block` is equivalent to `compare_keys`.
+#[inline(always)]
+pub fn select_by_masks(
+    keys: &[i32],
+    min_key: i32,
+    indexes: &mut Vec<u32>,
+    compare_block: impl Fn(&[i32; 64]) -> u64,
+) {
+    let (blocks, tail) = keys.as_chunks();
+    let mut append_indexes = |mask: u64, first_index: usize| {
+        let remaining_bits = Cell::new(mask);
+        extend_in_blocks(indexes, mask.count_ones() as usize, |_| {
+            let bits = remaining_bits.get();
+            remaining_bits.set(bits & bits.wrapping_sub(1));
+            (first_index as u32).wrapping_add(bits.trailing_zeros())
+        });
     };
     for (block_index, block) in blocks.iter().enumerate() {
-        append_block(block, 32 * block_index);
+        append_indexes(compare_block(block), 64 * block_index);
     }
-    append_block(tail, 32 * blocks.len());
+    append_indexes(compare_keys(tail, min_key), 64 * blocks.len());
 }
 
 #[inline(always)]

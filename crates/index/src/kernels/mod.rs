@@ -50,7 +50,11 @@ fn detect_instruction_sets() -> Vec<InstructionSet> {
         // For measuring the AVX2 kernels on a CPU that has both.
         .filter(|_| std::env::var_os("LIVESHARD_DISABLE_AVX512").is_none()),
         #[cfg(target_arch = "x86_64")]
-        (has_feature!("avx2") && has_feature!("fma")).then_some(InstructionSet::Avx2),
+        (has_feature!("avx2")
+            && has_feature!("fma")
+            && has_feature!("bmi1")
+            && has_feature!("popcnt"))
+        .then_some(InstructionSet::Avx2),
         Some(InstructionSet::Baseline),
     ]
     .into_iter()
@@ -82,7 +86,7 @@ macro_rules! define_kernel {
                     $avx512($($argument),*)
                 }
                 #[cfg(target_arch = "x86_64")]
-                #[target_feature(enable = "avx2,fma")]
+                #[target_feature(enable = "avx2,fma,bmi1,popcnt")]
                 fn run_avx2($($argument: $kind),*) $(-> $output)? {
                     $avx2($($argument),*)
                 }
@@ -151,7 +155,7 @@ define_kernel!(
 define_kernel!(
     /// Appends the index of each of `keys` that is at least `min_key`, in ascending order.
     select_keys(keys: &[i32], min_key: i32, indexes: &mut Vec<u32>);
-    x86::select_keys_avx512, keys::select_keys, keys::select_keys
+    x86::select_keys_avx512, x86::select_keys_avx2, keys::select_keys
 );
 define_kernel!(
     /// The `rank`-th highest of `keys`. `rank` is in `1..=keys.len()`.

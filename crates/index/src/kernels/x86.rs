@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use super::RecordBatch;
-use super::keys::bisect_by_count;
+use super::keys::{bisect_by_count, select_by_masks};
 
 /// Word `j` has bit `j` of each byte.
 const BIT_MASKS: [u64; 8] = {
@@ -267,4 +267,18 @@ fn add_lanes(sums: __m256i) -> [i32; 4] {
         _mm256_castsi256_si128(sums),
         _mm256_extracti128_si256::<1>(sums),
     ))
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn select_keys_avx2(keys: &[i32], min_key: i32, indexes: &mut Vec<u32>) {
+    let min_keys = _mm256_set1_epi32(min_key);
+    select_by_masks(keys, min_key, indexes, |block| {
+        let mut lower_bits = 0;
+        for (index, &keys) in block.as_chunks::<8>().0.iter().enumerate() {
+            let is_lower = _mm256_castsi256_ps(_mm256_cmpgt_epi32(min_keys, cast(keys)));
+            lower_bits |= (_mm256_movemask_ps(is_lower) as u64) << (8 * index);
+        }
+        !lower_bits
+    });
 }

@@ -328,7 +328,8 @@ impl<'a> Pool<'a> {
 
 /// The `count`-th highest value, or negative infinity if there are fewer.
 fn find_nth_best(values: impl Iterator<Item = f32>, count: usize) -> f32 {
-    let mut keys: Vec<i32> = values.map(to_sort_key).collect();
+    let mut keys = Vec::with_capacity(values.size_hint().1.unwrap_or(0));
+    keys.extend(values.map(to_sort_key));
     if keys.len() < count {
         return f32::NEG_INFINITY;
     }

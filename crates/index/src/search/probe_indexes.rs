@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use liveshard_rows::prefetch_address;
+use liveshard_rows::{prefetch_address, prefetch_ahead};
 
 use crate::centroids::ListId;
 
@@ -59,12 +59,15 @@ impl ProbeIndexes {
     }
 
     /// Like `insert_list` for each of `lists`, without a branch on whether it is new. Returns the new ones.
-    pub fn insert_lists(&mut self, lists: impl ExactSizeIterator<Item = ListId>) -> &[ListId] {
+    pub fn insert_lists(&mut self, lists: &[ListId]) -> &[ListId] {
         let start = self.inserted_lists.len();
         self.inserted_lists.resize(start + lists.len(), 0);
         let (indexes, slots, mut len) =
             (&mut self.indexes[..], &mut self.inserted_lists[..], start);
-        for list in lists {
+        for (position, &list) in lists.iter().enumerate() {
+            prefetch_ahead(lists, position, |&list| {
+                indexes.as_ptr().wrapping_add(list as usize)
+            });
             let index = &mut indexes[list as usize];
             slots[len] = list;
             // An existing index is below `len`.

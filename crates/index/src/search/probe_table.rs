@@ -181,7 +181,7 @@ impl<'a> ProbeTable<'a> {
         rank_bounds: &[f32],
         added_lists: &mut Vec<ListId>,
     ) {
-        let new_lists = self.probe_indexes.insert_lists(lists.iter().copied());
+        let new_lists = self.probe_indexes.insert_lists(lists);
         added_lists.extend_from_slice(new_lists);
         if new_lists.len() == lists.len() {
             self.unscored_bounds.extend_from_slice(rank_bounds);
@@ -325,7 +325,10 @@ impl<'a> ProbeTable<'a> {
     /// Adds a probe for each of `lists` that has none. Requires `enable_estimates`.
     pub fn add_estimated_probes(&mut self, lists: impl ExactSizeIterator<Item = ListId>) {
         let table = &self.codebook.table;
-        let mut new_lists = self.probe_indexes.insert_lists(lists).to_vec();
+        let mut new_lists = self
+            .probe_indexes
+            .insert_lists(&Vec::from_iter(lists))
+            .to_vec();
         let probe_count = self.probes.len() + new_lists.len();
         self.probes.resize(probe_count, Probe::default());
         self.estimate_flags.resize(probe_count, true);

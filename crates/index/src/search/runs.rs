@@ -10,7 +10,7 @@ use std::ops::Range;
 use liveshard_payload_index::{BoundFilter, EntryRun, EntrySelector, EntryWord};
 use liveshard_rows::{
     CACHE_LINE_BYTES, PREFETCH_LINE_COUNT, Row, RowSet, extend_branchless, extend_in_blocks,
-    prefetch_address, prefetch_pages, prefetch_slice, retain_branchless, run_vectorized,
+    prefetch_address, prefetch_ahead, prefetch_slice, retain_branchless, run_vectorized,
 };
 
 use super::AllowedRows;
@@ -29,8 +29,8 @@ const BINARY_SEARCH_COST: usize = 8;
 /// If a segment has runs for fewer than one in this many lists, a branch on each list is predictable.
 const SPARSE_SEGMENT_DIVISOR: usize = 16;
 
-/// The bounds of this many runs of partitioned postings are prefetched together.
-const BOUND_BATCH_LEN: usize = 512;
+/// The runs of this many lists are located together in partitioned postings.
+const BOUND_BATCH_LEN: usize = 1024;
 
 /// How many segments ahead the lookup structures are prefetched.
 const SEGMENT_PREFETCH_DISTANCE: usize = 4;
@@ -328,10 +328,16 @@ fn find_segment_runs(
                 }
                 return;
             }
-            // No branch depends on a list or on its bounds, so their cache misses overlap.
-            let found_runs = probes.map(
+            let starts = sections.run_starts.as_ptr();
+            let found_runs = probes.enumerate().map(
                 #[inline(always)]
-                move |(&list, probe_index)| {
+                move |(position, (&list, probe_index))| {
+                    prefetch_ahead(
+                        lists,
+                        position,
+                        #[inline(always)]
+                        |&list| starts.wrapping_add(sections.find_run(list).1),
+                    );
                     let (has_run, run_index) = sections.find_run(list);
                     (get_run(probe_index, run_index.min(run_count - 1)), has_run)
                 },
@@ -355,19 +361,24 @@ fn find_partitioned_runs<'a>(
     }));
     let mut lookups = Vec::with_capacity(2 * BOUND_BATCH_LEN.min(probes.len()));
     while probes.len() > 0 {
+        lookups.clear();
         for (&list, probe_index) in probes.by_ref().take(BOUND_BATCH_LEN) {
             let (parts, first_block_index) = ranges[postings.get_range_index(list)];
             for (part, block_index) in parts.iter().zip(first_block_index..) {
                 lookups.push((probe_index, block_index, part.get_run_bounds(list)));
             }
         }
-        prefetch_pages(lookups.iter().map(|(.., bounds)| bounds.as_ptr()));
-        let found_runs = lookups.drain(..).map(|(probe_index, block_index, bounds)| {
-            (
-                create_run(probe_index, block_index, bounds),
-                bounds[0] < bounds[1],
-            )
-        });
+        let found_runs =
+            lookups
+                .iter()
+                .enumerate()
+                .map(|(position, &(probe_index, block_index, bounds))| {
+                    prefetch_ahead(&lookups, position, |(.., bounds)| bounds.as_ptr());
+                    (
+                        create_run(probe_index, block_index, bounds),
+                        bounds[0] < bounds[1],
+                    )
+                });
         extend_branchless(runs, found_runs);
     }
 }

@@ -139,7 +139,7 @@ async fn estimate_rows(
         (candidates.iterate_candidates().enumerate())
             .map(|(index, candidate)| (candidate, candidates.get_estimate(index), None)),
     );
-    if selection.filter.is_empty() {
+    if candidates.is_verified || selection.filter.is_empty() {
         return Ok(Some(rows));
     }
     let matches = selection.take_matches(&rows, |row: FoundRow| row.0, rows.len());
