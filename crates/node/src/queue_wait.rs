@@ -16,6 +16,9 @@ const MIN_INTERVAL: Duration = Duration::from_millis(100);
 const TARGET_WAIT: Duration = Duration::from_millis(50);
 /// A backlog that grows for a shorter time is a burst, of which no request is refused.
 const BURST_DURATION: Duration = Duration::from_millis(1400);
+/// A backlog is no overload before its latency has reached this. When one machine slows down, its
+/// queue grows for a few seconds, until the coordinators have moved its work to others.
+const MIN_OVERLOAD_LATENCY: Duration = Duration::from_millis(400);
 /// A stall is one long interval, so it counts as at most this much growth.
 const MAX_GROWTH_PER_INTERVAL: Duration = Duration::from_millis(500);
 /// A backlog is forgotten after this time without growth or refusal.
@@ -59,6 +62,8 @@ struct Backlog {
     sustained_rate: f64,
     max_sustained_rate: f64,
     growth_duration: Duration,
+    /// Whether an interval has reached `MIN_OVERLOAD_LATENCY`, or the timeout of most clients.
+    has_high_latency: bool,
     last_growth_or_refusal_time: Instant,
     pending_limit: usize,
 }
@@ -128,6 +133,7 @@ impl State {
                 sustained_rate: success_rate,
                 max_sustained_rate: 0.0,
                 growth_duration: Duration::ZERO,
+                has_high_latency: false,
                 last_growth_or_refusal_time: now,
                 pending_limit: usize::MAX,
             });
@@ -135,9 +141,9 @@ impl State {
         };
         let was_overload = backlog.is_overload();
         // Client timeouts stop the growth of a backlog, but not its cause.
-        if pending_count > backlog.max_pending_count
-            || interval.cancelled_count > interval.success_count
-        {
+        let has_timeouts = interval.cancelled_count > interval.success_count;
+        backlog.has_high_latency |= has_timeouts || latency >= Some(MIN_OVERLOAD_LATENCY);
+        if pending_count > backlog.max_pending_count || has_timeouts {
             backlog.max_pending_count = backlog.max_pending_count.max(pending_count);
             backlog.growth_duration += duration.min(MAX_GROWTH_PER_INTERVAL);
             backlog.last_growth_or_refusal_time = now;
@@ -147,7 +153,7 @@ impl State {
             return;
         }
         // The timeouts of a backlog that drains are no slowdown.
-        if interval.cancelled_count <= interval.success_count {
+        if !has_timeouts {
             let weight = duration.div_duration_f64(SUSTAINED_RATE_PERIOD).min(1.0);
             backlog.sustained_rate += weight * (rate - backlog.sustained_rate);
         }
@@ -164,7 +170,7 @@ impl State {
 
 impl Backlog {
     fn is_overload(&self) -> bool {
-        self.growth_duration >= BURST_DURATION
+        self.growth_duration >= BURST_DURATION && self.has_high_latency
     }
 
     fn is_expired(&self, now: Instant) -> bool {

@@ -133,7 +133,7 @@ fn delegate_keeps_its_role_until_it_is_busy() {
             }
         };
         let searches = async {
-            count_delegated_searches(&workload, &hosts, 20, 4).await;
+            count_delegated_searches(&workload, &hosts, 20, 2).await;
             let counts = count_delegated_searches(&workload, &hosts, 20, 1).await;
             assert_eq!((counts[index], counts.iter().sum()), (0, 23 * 20));
         };
@@ -142,10 +142,10 @@ fn delegate_keeps_its_role_until_it_is_busy() {
 }
 
 #[test]
-fn searches_of_over_20_nodes_are_delegated() {
+fn searches_of_over_20_nodes_are_delegated_to_the_node_with_the_fewest_shards() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, 22).await;
-        let workload = Workload::create_collection(&cluster, "products", 22, 1).await;
+        let workload = Workload::create_collection(&cluster, "products", 43, 1).await;
         let (hosts, write) = (cluster.list_hosts(), workload.allocate_write_id());
         (workload
             .write_keys(&hosts[0], &[0], Write::Upsert(write))
@@ -153,6 +153,11 @@ fn searches_of_over_20_nodes_are_delegated() {
             .unwrap();
         count_delegated_searches(&workload, &hosts, 25, 1).await;
         let counts = count_delegated_searches(&workload, &hosts, 25, 1).await;
-        assert_eq!(counts.iter().sum::<u64>(), 21 * 25, "{counts:?}");
+        let shard_counts = cluster.load_latest_map().count_node_members();
+        let expected = (hosts.iter()).map(|host| match shard_counts[&host.get_node_id()] {
+            1 => 21 * 25,
+            _ => 0,
+        });
+        assert_eq!(counts, Vec::from_iter(expected));
     });
 }

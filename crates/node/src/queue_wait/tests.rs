@@ -204,6 +204,20 @@ async fn short_loss_of_most_capacity_causes_no_refusal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slight_loss_of_capacity_for_a_few_seconds_causes_no_refusal() {
+    let latencies = send_load(Load {
+        rates: &[900; 8],
+        get_work_ms: &|start_ms| match start_ms {
+            1000..5000 => 12,
+            _ => 10,
+        },
+        ..DEFAULT_LOAD
+    })
+    .await;
+    assert_eq!(latencies.concat().len(), 8 * 900);
+}
+
+#[tokio::test(start_paused = true)]
 async fn limit_grows_until_inherently_slow_requests_reach_the_capacity() {
     let latencies = send_load(Load {
         rates: &[[2000; 7], [700; 7]].concat(),
