@@ -86,3 +86,10 @@ A replica that reports a utilization of 85% or more now gets a hedge only after 
 | --- | --- |
 | A budget for each replica set | Not built. At 3,000 searches/s, a set with a starved machine needs hedges for more than 5% of its parts, and they are cheap there. |
 | Samples from cancelled hedges | Not built. Each of 120 coordinators would have to learn of the overload by adding to it. |
+
+## No early hedges on slow replicas
+
+After the loss of a rack at 13,000 searches/s, one replica set served no scan for 4 s. Its survivors were a healthy machine and one whose host took 2.5 cores, and which had been getting 300 scans/s.
+Within a second, that one had no idle time, and the healthy one's barriers took over 1 s. By the code, each part that waited for the failover was hedged on the slow machine, without frames. That was not traced on the machines.
+
+A replica that is clearly slower than the first choice now gets a hedge only after 2 s. Repeating a part on the same node after a barrier timeout was not built: by then the slow node is suspect, and gets no calls.

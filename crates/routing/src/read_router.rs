@@ -33,6 +33,8 @@ const HEDGE_COST_FACTOR: u32 = 2;
 /// From this utilization, a node receives only the hedges of stalled reads. All hedges of a wide read
 /// would otherwise go to its most overloaded replica set.
 const SATURATED_CPU_PERMILLE: u16 = 850;
+/// A clearly slower node receives a hedge only after this delay, which exceeds a failover.
+const SLOW_NODE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const LATENCY_WINDOW_READ_COUNT: u32 = 256;
 /// Each completed read earns one token, so hedges add at most 5% to the load.
 const HEDGE_COST_TOKENS: u32 = 20;
@@ -179,6 +181,11 @@ impl ReadRouter {
                 .filter(|replica| replica.node_id != assignment.node_id)
                 .filter_map(|replica| {
                     let status = self.transport.get_peer_status(replica.node_id);
+                    if !status.is_down
+                        && (self.transport).is_clearly_slower(replica.node_id, assignment.node_id)
+                    {
+                        return Some(SLOW_NODE_HEDGE_DELAY);
+                    }
                     let (costs, times) = (&self.state.lock().costs, status.recent_round_trip_times);
                     (!status.is_down).then(|| match status.gauges.cpu_permille {
                         SATURATED_CPU_PERMILLE.. => MIN_STALL_DELAY,

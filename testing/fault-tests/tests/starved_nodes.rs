@@ -220,6 +220,26 @@ fn slow_survivor_gets_few_scans_whichever_replica_leads() {
     }
 }
 
+/// Hedges would fill its packet queues, behind which the healthy replica's barriers and votes wait.
+#[test]
+fn slow_survivor_gets_the_delayed_parts_of_its_partner_only_after_a_stall() {
+    run_simulation(0, async |simulation| {
+        let (cluster, workload, hosts) = start_shard(&simulation, 6, 100 * REBUILD_DELAY).await;
+        set_latency_ms(&cluster, &hosts[1], 30);
+        hosts[2].machine.kill_process();
+        send_requests(&workload, &hosts[3..], 5 * ONE_SECOND).await;
+        let slow_scans = (hosts[1].machine.get_failpoints()).count_hits("node.read_views");
+        let _hold = (hosts[0].machine.get_failpoints()).hold_failpoint("node.read_views");
+        let (result, early_scan_count) =
+            tokio::join!(workload.search_neighbors(&hosts[3], 10), async {
+                sleep(3 * ONE_SECOND / 2).await;
+                slow_scans.get_hit_count()
+            });
+        result.unwrap();
+        assert_eq!([early_scan_count, slow_scans.get_hit_count()], [0, 1]);
+    });
+}
+
 #[test]
 fn slow_node_delegates_its_wide_searches_and_is_no_delegate() {
     run_simulation(0, async |simulation| {
