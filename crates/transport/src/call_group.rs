@@ -33,7 +33,7 @@ impl CallGroup {
     /// Must precede the check for a response.
     pub(crate) fn register_waker(&self, waker: &Waker) {
         let wakers = &mut self.0.lock().wakers;
-        if !wakers.iter().any(|other| other.will_wake(waker)) {
+        if !wakers.last().is_some_and(|last| last.will_wake(waker)) {
             wakers.push(waker.clone());
         }
     }

@@ -128,6 +128,8 @@ impl Decoder for FrameDecoder {
 
     fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<BytesMut>> {
         let Some((prefix, content)) = buffer.split_first_chunk() else {
+            // Returns to the start of the allocation if no frame refers to it. That part is still cached.
+            let _ = buffer.try_reclaim(buffer.capacity() + 1);
             return Ok(None);
         };
         let byte_count = u32::from_be_bytes(*prefix) as usize;

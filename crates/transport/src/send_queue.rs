@@ -119,7 +119,16 @@ impl FrameSender {
             && socket.buffer().is_empty()
             && self.shared.queued_byte_count.load(Relaxed) == 0
         {
-            let buffering = socket.write_all(frame).now_or_never();
+            // Only the rest is copied to the buffer.
+            let written_bytes = match socket.get_mut().write(frame).now_or_never() {
+                Some(Ok(byte_count)) => byte_count,
+                Some(Err(error)) => {
+                    drop(self.sender.send(Err(error)));
+                    return true;
+                }
+                None => 0,
+            };
+            let buffering = socket.write_all(&frame[written_bytes..]).now_or_never();
             assert!(
                 matches!(buffering, Some(Ok(()))),
                 "the frame fits in the buffer"
