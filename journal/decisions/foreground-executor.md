@@ -80,3 +80,7 @@ The loss of 10% on six between `27618b2` and `7c0b440` was not bisected.
 - **Aligned timers.** An idle node's foreground thread wakes about 85 times per second for a dozen periodic checks. That is 2% to 3% of wide.
 - **Fewer allocations.** The allocator is 6% of wide, and no caller has more than 0.2%. The largest are the buffers of the index and of TLS.
 - **A cheaper gRPC path.** HTTP/2, routing and conversion are 3% of wide and 5% of six.
+
+## Later changes
+
+[search-overhead.md](search-overhead.md#barriers-behind-scans) changed how tasks are classified, and how the two classes share a saturated node.
