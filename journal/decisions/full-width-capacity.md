@@ -45,7 +45,29 @@ Wrong guess: that routing within a set was the gap. All three machines of the we
 
 A first upload failed. One coordinator's heartbeats were late for over a second, so it took itself for the minority of two shards, and answered two upserts with 504. The measured upload omitted that coordinator.
 
-## Question of the second run
+## Second run
 
 The budget, the scans, delegation, barriers, heartbeats and the training have changed, each measured alone in the simulator or on one machine. Do they add up on unequal machines, which flush interval and
 how many delegates are best there, and what limits the capacity next?
+
+The build had the changes up to "Refuse no read before the latency of a backlog has reached 400 ms", and switches for the delegation's constants. **These were other machines than in the first run:** all had AVX-512, and the hosts
+took over a core from about one in eight. Recall@10 was 0.986 to 0.992, and no answer was wrong. The collection was `green` 25 s after an upload of 58 s. Its codebook was trained in 21 s, when half of the points had arrived.
+
+| Offered searches/s | Failed | Search p50, p99 in ms | Write p99 | CPU ms per search: server, other | Packets per search | Idle cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,000, twice | 0 | 69, 163; 56, 119 | 89; 63 | 22, 16; 19, 16 | 89; 87 | 3.0 |
+| 4,000 | 0 | 85, 205 | 137 | 20, 13 | 73 | 2.7 |
+| 10,000 | 0 | 100, 245 | 132 | 15, 6.6 | 47 | 1.9 |
+| 16,000 | 0 | 164, 504 | 266 | 12, 4.9 | 42 | 1.4 |
+| 20,000 | 13% | 363 | 425 | 12, 4.9 | 43 | 1.4 |
+| 22,000, four minutes later | 4% | 176 | 216 | 11, 4.1 | 34 | 1.1 |
+
+[The delegation's entry](search-delegation.md) compares its settings. Three findings led to further changes:
+
+- **Searches were refused while no replica set had a queue.** At 22,000/s, the slowest set's parts took 27 ms.
+- **Overload ended the delegation.** With 128 instead of 32 searches admitted per node, the rate fell to 13,000 to 18,000/s. The saturated nodes then coordinated 50 searches/s again, and sent twice the packets.
+- **The loss of a rack at 13,000/s failed 137,499 of 1,017,000 requests,** and two collection changes took 3.7 and 4.6 s. That run admitted 128. The loss of a node failed none, and doubled the p99.
+  One set [stopped for 4 s](read-routing.md#no-early-hedges-on-slow-replicas). In another, both survivors lost 1 to 2.5 cores to their hosts for half a minute, and together scanned 12,500 parts/s at most.
+
+Rings ([interleaved-placement.md](interleaved-placement.md)) were not used to even out the sets. A part of two small shards costs little more than a part of one, a shard's visits stay on its three machines under any placement, and rings
+add up to 24 parts per search. Coordination is a third of a node's load, and moves instead: at 22,000/s, the nodes of the busiest sets coordinated 1 to 230 searches/s, and those of the idlest 270 to 390.
