@@ -71,3 +71,7 @@ took over a core from about one in eight. Recall@10 was 0.986 to 0.992, and no a
 
 Rings ([interleaved-placement.md](interleaved-placement.md)) were not used to even out the sets. A part of two small shards costs little more than a part of one, a shard's visits stay on its three machines under any placement, and rings
 add up to 24 parts per search. Coordination is a third of a node's load, and moves instead: at 22,000/s, the nodes of the busiest sets coordinated 1 to 230 searches/s, and those of the idlest 270 to 390.
+
+## Two slow machines of 24
+
+Does the capacity follow the sum of the machines? On one machine, 24 processes compete for the same CPUs, so the time that two of them lose goes to the others.
