@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use liveshard_model::{ClusterId, ClusterVersion, NodeId};
-use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
+use liveshard_simulator::{SimulatedNode, Simulation, run_simulation};
 use liveshard_transport::{Message, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::mpsc, time::sleep};
@@ -56,17 +56,27 @@ fn idle_pair_of_a_large_cluster_exchanges_one_heartbeat_each_way_per_1200_ms() {
 }
 
 /// The sender's heartbeat follows within 100 ms, and its report after 150 ms. The others then need
-/// 100 ms for their heartbeats, and 300 ms for the timeout.
+/// 100 ms for their heartbeats, and 300 ms for the timeout. The idle heartbeats of the two silent
+/// nodes are half an interval apart, so those cannot detect both in time.
 #[test]
-fn all_nodes_detect_a_silent_node_to_which_one_sends_messages() {
+fn all_nodes_detect_silent_nodes_to_which_one_sends_messages() {
     run_simulation(1, async |simulation| {
-        let nodes = start_nodes(&simulation, NODE_COUNT).await;
-        nodes[0].0.cut_power();
-        nodes[1].1.send_message(NodeId(1), &Entry);
-        wait_until(Duration::from_millis(680), || {
-            (nodes[1..].iter()).all(|(_, transport)| transport.get_peer_status(NodeId(1)).is_down)
-        })
-        .await;
+        let mut nodes = start_nodes(&simulation, NODE_COUNT).await;
+        let silent_ids = [6, 0].map(|index| {
+            let (node, transport) = nodes.remove(index);
+            node.cut_power();
+            transport.get_node_id()
+        });
+        silent_ids
+            .iter()
+            .for_each(|id| nodes[0].1.send_message(*id, &Entry));
+        sleep(Duration::from_millis(680)).await;
+        for (_, transport) in &nodes {
+            for status in silent_ids.map(|id| transport.get_peer_status(id)) {
+                let outage_duration = status.outage_start_time.unwrap().elapsed();
+                assert!(status.is_down && outage_duration < Duration::from_millis(800));
+            }
+        }
     });
 }
 
