@@ -114,6 +114,8 @@ halves every 4 s, so a recovered one is tried again. Any quorum confirms a read,
 
 A simulated test shows the choice. **Its gain on real machines was not measured alone.**
 
+The delay of 5 ms before a read asks every voter now [follows the latency](control-packets.md#barriers), and continuous requests on a slow network are paced.
+
 ## Requests in flight
 
 On 120 machines, a starved node sent 8,000 packets/s, and TCP handshakes with it took 71 to 103 ms. A peer whose answer was overdue got a new request every millisecond from each partner.
