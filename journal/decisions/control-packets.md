@@ -41,7 +41,7 @@ With one request in flight, a read needs up to two round trips. At 3 ms each, mo
 Pacing thus saves 7 packets per search, for **3 to 4 ms**. A token bucket lets the first eight requests pass, and only queries that were queued behind a request wait.
 It uses the heartbeat's round trip, which excludes the queues of the foreground threads, and is off below 1 ms. A silent peer now delays the reads that discover it by up to 20 ms instead of 5, plus the pacing.
 
-The retries had a side effect: they opened the connections to all voters. Without them, a hedged part in `slow_machines.rs` also waited for a handshake, so those connections now open when a group starts.
+The retries had a side effect: they opened the connections to all voters. Without them, a hedged search in `slow_machines.rs` took 7.2 normal latencies against a limit of 7, presumably for a handshake. It passes since those connections open when a group starts.
 
 Not built: a request that rides on the answer to the peer's request. Only pairs that ask each other gain, and followers mostly ask their leaders. That is a quarter of the barrier's packets by calculation.
 

@@ -18,7 +18,7 @@ use crate::{
 /// per peer.
 const MAX_SMALL_PEER_COUNT: usize = 20;
 const IDLE_INTERVAL_PER_PEER: Duration = Duration::from_millis(15);
-/// Under two thirds of the window in which a node must hear a majority (G7).
+/// Under two thirds of the window in which a node must hear a majority (G7). Needs `LatePeerReport`.
 const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(1200);
 /// The limit for a peer that is active: it has had unconfirmed traffic within `ACTIVITY_TIMEOUT`.
 const MAX_ACTIVE_INTERVAL: Duration = Duration::from_millis(600);
@@ -55,9 +55,13 @@ impl HeartbeatSchedule {
 }
 
 fn compute_idle_interval(shared: &Shared) -> Duration {
+    let max_interval = match shared.runtime.get_cluster_version() >= ClusterVersion::V5 {
+        true => MAX_IDLE_INTERVAL,
+        false => MAX_ACTIVE_INTERVAL,
+    };
     match shared.get_peer_count() {
         ..=MAX_SMALL_PEER_COUNT => HEARTBEAT_INTERVAL,
-        peer_count => MAX_IDLE_INTERVAL.min(IDLE_INTERVAL_PER_PEER * peer_count as u32),
+        peer_count => max_interval.min(IDLE_INTERVAL_PER_PEER * peer_count as u32),
     }
 }
 
@@ -103,9 +107,7 @@ pub(crate) async fn wait_until_heartbeat_due(
 /// Tells the other nodes that a heartbeat of `peer` is late, if their own may not be due for long.
 pub(crate) fn report_late_peer(transport: &Transport, peer: &Peer) {
     let shared = &transport.0;
-    if compute_idle_interval(shared) <= MAX_ACTIVE_INTERVAL
-        || shared.runtime.get_cluster_version() < ClusterVersion::V5
-    {
+    if compute_idle_interval(shared) <= MAX_ACTIVE_INTERVAL {
         return;
     }
     {
