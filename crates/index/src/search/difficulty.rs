@@ -1,6 +1,8 @@
 //! Predicts from the nearest centroids how many lists a query needs, relative to a stored vector.
 //! See `journal/decisions/query-difficulty.md`.
 
+use std::ops::Range;
+
 use liveshard_model::ClusterVersion;
 
 use super::list_ranking::EXACT_PREFIX_LEN;
@@ -27,6 +29,20 @@ const SAMPLED_CENTROID_COUNT: usize = 65;
 /// each squared distance, real and generated vectors have a median difficulty of about 1.
 const ADDED_DISTORTION_FRACTION: f32 = 0.2;
 
+/// A query with such a multiple of the trained distortion has no centroid of its own. Up to the given
+/// `compute_contrast_factor`, the lists still order its neighbors, so more of them replace the converging round.
+pub const RARE_TOPIC_DISTORTION_RATIOS: Range<f32> = 1.55..2.0;
+const MAX_RARE_TOPIC_FACTOR: f32 = 5.0;
+const RARE_TOPIC_FACTOR: f32 = 6.0;
+
+#[derive(Clone, Copy)]
+pub struct Difficulty {
+    /// Multiplies the probe budget.
+    pub factor: f32,
+    /// Whether `factor` covers the query's large distance from the centroids.
+    pub is_rare_topic: bool,
+}
+
 /// Returns the lowest multiple of the probe budget that a query gets. A filter can exclude the cluster that
 /// makes a query easy.
 pub fn get_min_difficulty(is_filtered: bool) -> f32 {
@@ -42,19 +58,47 @@ impl Codebook {
             && self.count_ranked_lists() > EXACT_PREFIX_LEN
     }
 
-    /// Returns the multiple of the probe budget that `query` needs. `prefix` holds the first
-    /// `EXACT_PREFIX_LEN` lists of its ranking. If those are about equally near, its neighbors
-    /// are spread over many lists.
-    pub(super) fn compute_difficulty(&self, query: &Query, prefix: &[ListId]) -> f32 {
+    /// `prefix` holds the first `EXACT_PREFIX_LEN` lists of the ranking of `query`.
+    pub(super) fn compute_difficulty(&self, query: &Query, prefix: &[ListId]) -> Difficulty {
         let lists = prefix[..NEAR_LIST_COUNT].iter().chain(prefix.last());
         let lists = self.table.lists.score_lists(query, lists.copied());
+        let factor = self.compute_contrast_factor(query, &lists);
+        let ratio = self.compute_distortion(query, lists[0]) / self.get_mean_distortion();
+        let is_rare_topic =
+            factor <= MAX_RARE_TOPIC_FACTOR && RARE_TOPIC_DISTORTION_RATIOS.contains(&ratio);
+        Difficulty {
+            factor: if is_rare_topic {
+                RARE_TOPIC_FACTOR * factor.max(1.0)
+            } else {
+                factor
+            },
+            is_rare_topic,
+        }
+    }
+
+    /// Returns the multiple of the probe budget that `query` needs. `lists` start with its nearest
+    /// `NEAR_LIST_COUNT`, and end with the `EXACT_PREFIX_LEN`-th. If those are about equally near, its
+    /// neighbors are spread over many lists.
+    pub(super) fn compute_contrast_factor(&self, query: &Query, lists: &[ScoredList]) -> f32 {
         // The ranking is approximate, so a contrast can be negative.
-        let contrast = self.compute_contrast(query, &lists, 0.0).max(0.0);
+        let contrast = self.compute_contrast(query, lists, 0.0).max(0.0);
         let ratio = (self.get_typical_contrast() + CONTRAST_NOISE) / (contrast + CONTRAST_NOISE);
         match ratio.powf(CONTRAST_EXPONENT) {
-            difficulty if difficulty.is_nan() => 1.0,
-            difficulty => difficulty.min(MAX_DIFFICULTY),
+            factor if factor.is_nan() => 1.0,
+            factor => factor.min(MAX_DIFFICULTY),
         }
+    }
+
+    /// Returns the squared distance between `query` and a centroid. The query of a dot product takes the
+    /// length of a typical vector of that list.
+    pub(super) fn compute_distortion(&self, query: &Query, centroid: ScoredList) -> f32 {
+        if !query.is_dot {
+            return query.tail_length.powi(2) - 2.0 * centroid.score;
+        }
+        let squared_length = self.table.lists.lengths[centroid.list as usize].powi(2);
+        let vector_length = (squared_length + self.get_mean_distortion()).sqrt();
+        let dot = vector_length * (centroid.score - query.zero_score);
+        vector_length.powi(2) + squared_length - 2.0 * dot
     }
 
     /// Whether the nearest centroids of stored vectors are much nearer than the next ones.

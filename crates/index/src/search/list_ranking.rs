@@ -4,6 +4,7 @@
 use liveshard_model::ClusterVersion;
 
 use super::ProbePlan;
+use super::difficulty::Difficulty;
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
 use crate::encoding::NEAREST_LIST_COUNT;
@@ -35,7 +36,7 @@ pub struct ListRanking<'a> {
     rank_bounds: Vec<f32>,
     plan: &'a ProbePlan,
     /// Caches `compute_difficulty`.
-    difficulty: Option<f32>,
+    difficulty: Option<Difficulty>,
 }
 
 impl<'a> ListRanking<'a> {
@@ -76,7 +77,7 @@ impl<'a> ListRanking<'a> {
     }
 
     /// See `Codebook::compute_difficulty`. Returns `None` unless `Codebook::has_difficulty`.
-    pub fn compute_difficulty(&mut self, cluster_version: ClusterVersion) -> Option<f32> {
+    pub fn compute_difficulty(&mut self, cluster_version: ClusterVersion) -> Option<Difficulty> {
         let (codebook, query) = (self.codebook, self.query);
         if self.difficulty.is_none() && codebook.has_difficulty(query, cluster_version) {
             // Each budgeted plan has these lists, so they do not count as used.

@@ -85,8 +85,10 @@ impl Codebook {
     ) -> ProbePlan {
         self.plan_lists(vector, cluster_version, |ranking| {
             match ranking.compute_difficulty(cluster_version) {
-                Some(difficulty) => count_lists(difficulty.max(get_min_difficulty(is_filtered)))
-                    .max(EXACT_PREFIX_LEN),
+                Some(difficulty) => {
+                    count_lists(difficulty.factor.max(get_min_difficulty(is_filtered)))
+                        .max(EXACT_PREFIX_LEN)
+                }
                 None => count_lists(1.0),
             }
         })

@@ -4,6 +4,7 @@ mod allowed_rows;
 mod code_budget;
 mod codebook;
 mod dataset;
+mod difficulty;
 mod distant_filters;
 mod error_bounds;
 mod fixture;

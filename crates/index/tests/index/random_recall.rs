@@ -38,7 +38,7 @@ fn create_effort(list_count: u32, round: ProbeRound) -> SearchEffort {
     SearchEffort::Budgeted(100, ProbeBudget { list_count, round })
 }
 
-/// Returns the first probe budget of a collection: six times the lists that stored vectors need.
+/// Returns the first probe budget of a collection: three times the lists that stored vectors need, and at least 48.
 fn calibrate_first_budget(fixture: &mut Fixture) -> u32 {
     let vectors = &fixture.dataset.vectors;
     let step = vectors.len() / QUERIES_PER_KIND;
@@ -50,10 +50,8 @@ fn calibrate_first_budget(fixture: &mut Fixture) -> u32 {
             fixture.search_queries(ids, LIMIT, create_effort(list_count, ProbeRound::First));
         dataset.compute_recall(&results, &thresholds, LIMIT) >= MIN_RECALL
     };
-    6 * (3..12)
-        .map(|exponent| 1 << exponent)
-        .find(is_sufficient)
-        .unwrap_or(1 << 12)
+    let stored_count = (3..12).map(|exponent| 1 << exponent).find(is_sufficient);
+    (3 * stored_count.unwrap_or(1 << 12)).max(48)
 }
 
 /// Returns the candidate ids of each query, for each way in which a node applies a filter.
@@ -245,16 +243,12 @@ fn recall_holds_under_a_probe_budget() {
     assert_budgeted_recall(&[10, 27, 9, 249]);
 }
 
-/// See `journal/bugs/search/recall-under-a-probe-budget.md`.
 #[test]
-#[should_panic(expected = "for queries of category 1 among category 0")]
 fn recall_holds_for_unrelated_queries_under_a_probe_budget() {
     assert_budgeted_recall(&[14]);
 }
 
-/// See `journal/bugs/search/recall-under-a-probe-budget.md`.
 #[test]
-#[should_panic(expected = "among category 1 and 1% of the others, lazy filter")]
 fn recall_holds_for_a_lazy_filter_on_an_untrained_topic_under_a_probe_budget() {
     assert_budgeted_recall(&[316]);
 }

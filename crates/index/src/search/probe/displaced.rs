@@ -10,7 +10,9 @@ use super::planned::{
 use super::{AbandonReason, Neighborhood, ProbeOutcome, Prober, Scanner};
 use crate::centroids::ScoredList;
 use crate::ranking::ListRanker;
+use crate::search::difficulty::get_min_difficulty;
 use crate::search::list_filter::ListFilter;
+use crate::search::list_ranking::EXACT_PREFIX_LEN;
 
 /// A shortfall from fewer expected matches can be sampling noise.
 const MIN_EXPECTED_MATCH_COUNT: f32 = 50.0;
@@ -21,6 +23,9 @@ const MIN_ACCEPTED_FRACTION: f32 = 0.1;
 /// The probed part of a tier is arbitrary, so it may hold at most this fraction of the scanned codes.
 /// It holds up to a fifth of evenly spread matches.
 const MAX_PARTIAL_TIER_FRACTION: f32 = 0.5;
+
+/// A displaced search already scans `MAX_CODE_FACTOR` times the usual codes, so it needs no higher multiple.
+const MAX_DIFFICULTY: f32 = 2.0;
 
 /// The share of all lists that a displaced search is expected to test for matches.
 const EXPECTED_TESTED_SHARE: f32 = 0.5;
@@ -51,8 +56,8 @@ struct MatchingLists<'a> {
 }
 
 impl MatchingLists<'_> {
-    /// Returns 1 to `max_count` lists, or none after the last.
-    fn take_lists(&mut self, max_count: usize) -> Vec<ScoredList> {
+    /// Returns the next batch of lists, best last, and does not take them.
+    fn peek_lists(&mut self) -> &[ScoredList] {
         if self.pending_lists.is_empty() {
             self.pending_lists = (self.ranker)
                 .take_selected_lists(self.batch_len, |lists, output| {
@@ -61,7 +66,12 @@ impl MatchingLists<'_> {
             self.pending_lists.reverse();
             self.batch_len = self.batch_len.saturating_mul(2);
         }
-        let start = self.pending_lists.len().saturating_sub(max_count);
+        &self.pending_lists
+    }
+
+    /// Returns 1 to `max_count` lists, or none after the last.
+    fn take_lists(&mut self, max_count: usize) -> Vec<ScoredList> {
+        let start = self.peek_lists().len().saturating_sub(max_count);
         self.pending_lists.drain(start..).rev().collect()
     }
 }
@@ -125,7 +135,7 @@ impl Prober<'_, '_> {
     pub fn probe_matching_lists(
         &mut self,
         find_own_list: impl FnOnce() -> ScoredList,
-        budget: CodeBudget,
+        mut budget: CodeBudget,
     ) -> Result<ProbeOutcome, AbandonReason> {
         let Scanner {
             codebook,
@@ -149,6 +159,18 @@ impl Prober<'_, '_> {
             batch_len: (min_code_count / entries_per_list).min(list_count) as usize
                 + MIN_STEP_LIST_COUNT,
         };
+        // Only the lists with matches show the difficulty of this search.
+        if let CodeBudget::Planned { base_count, .. } = &mut budget
+            && codebook.has_difficulty(query, self.cluster_version)
+        {
+            lists.batch_len = lists.batch_len.max(EXACT_PREFIX_LEN);
+            let nearest_lists = lists.peek_lists().iter().rev().take(EXACT_PREFIX_LEN);
+            let nearest_lists = Vec::from_iter(nearest_lists.copied());
+            if nearest_lists.len() == EXACT_PREFIX_LEN {
+                *base_count *= (codebook.compute_contrast_factor(query, &nearest_lists))
+                    .clamp(get_min_difficulty(true), MAX_DIFFICULTY);
+            }
+        }
         loop {
             let probe_count = self.scanner.probe_table.probes.len();
             let code_count = self.run_reader.count_entries() as f32;

@@ -7,7 +7,8 @@ use super::budget::{MIN_CODE_BUDGET, MIN_STEP_LIST_COUNT, STEP_ENTRY_COUNT};
 use super::{AbandonReason, CodeBudget, Neighborhood, ProbeOutcome, Prober, Scanner};
 use crate::ScoreEstimate;
 use crate::centroids::ScoredList;
-use crate::search::difficulty::get_min_difficulty;
+use crate::encoding::NEAREST_LIST_COUNT;
+use crate::search::difficulty::{RARE_TOPIC_DISTORTION_RATIOS, get_min_difficulty};
 
 /// A budget is the list count of an unfiltered search for this many results.
 const BUDGET_LIMIT: usize = 10;
@@ -54,7 +55,7 @@ pub(super) const MAX_CONVERGING_CODE_COUNT: f32 = 10_000_000.0;
 /// Only a query with a larger multiple of the trained distortion has its neighborhood examined.
 const MAX_ORDINARY_DISTORTION_RATIO: f32 = 1.3;
 /// A query with a larger multiple is distant, whatever its neighborhood.
-const MIN_DISTANT_DISTORTION_RATIO: f32 = 1.55;
+const MIN_DISTANT_DISTORTION_RATIO: f32 = RARE_TOPIC_DISTORTION_RATIOS.start;
 /// Above this `Neighborhood::compute_distance_ratio`, a query is distant from its best rows.
 const MAX_ORDINARY_DISTANCE_RATIO: f32 = 1.5;
 
@@ -125,7 +126,7 @@ impl Prober<'_, '_> {
 
     fn compute_difficulty(&mut self) -> Option<f32> {
         let difficulty = self.ranking.compute_difficulty(self.cluster_version)?;
-        Some(difficulty.max(self.get_min_difficulty()))
+        Some(difficulty.factor.max(self.get_min_difficulty()))
     }
 
     fn get_min_difficulty(&self) -> f32 {
@@ -150,20 +151,17 @@ impl Prober<'_, '_> {
 
     /// Returns the budget of a displaced search. The arguments are those of `probe_planned_lists`.
     pub fn plan_code_budget(
-        &mut self,
+        &self,
         budget: Option<ProbeBudget>,
         effort_factor: f32,
         merged_limit: usize,
         row_share: f32,
     ) -> CodeBudget {
         match budget.filter(|budget| budget.round != ProbeRound::Converging) {
-            Some(budget) => {
-                let difficulty = self.compute_difficulty().unwrap_or(1.0);
-                CodeBudget::Planned {
-                    base_count: self.count_base_lists(budget, difficulty, effort_factor, row_share),
-                    merged_limit,
-                }
-            }
+            Some(budget) => CodeBudget::Planned {
+                base_count: self.count_base_lists(budget, 1.0, effort_factor, row_share),
+                merged_limit,
+            },
             None => CodeBudget::Converging { effort_factor },
         }
     }
@@ -177,25 +175,26 @@ impl Prober<'_, '_> {
             .then(|| (self.run_reader.count_entries() as f32 / entry_count).min(1.0))
     }
 
-    /// Returns the squared distance between the query and its first centroid. The query of a dot product
-    /// has one only if it has a difficulty, and then takes the length of the stored vectors.
+    /// Returns the squared distance between the query and its nearest centroid. Release 0.4.0 has none for
+    /// a dot product.
     fn measure_distortion(&mut self) -> Option<f32> {
         let Scanner {
             codebook, query, ..
         } = *self.scanner;
-        if query.is_dot {
-            self.compute_difficulty()?;
-        }
-        let lists = self.ranking.get_prefix(1).0.iter().copied();
-        let ScoredList { list, score } = codebook.table.lists.score_lists(query, lists)[0];
-        if !query.is_dot {
-            return Some(query.tail_length.powi(2) - 2.0 * score);
-        }
-        let length = codebook.get_max_ordinary_length();
-        let centroid_length = codebook.table.lists.lengths[list as usize];
-        let dot = length * (score - query.zero_score);
-        // A codebook without length lists has no such length.
-        Some(length.powi(2) + centroid_length.powi(2) - 2.0 * dot).filter(|value| value.is_finite())
+        let list_count = match (query.is_dot, self.has_v5_rules) {
+            (true, false) => return None,
+            // The best dot product can be that of a long centroid.
+            (true, true) if !query.has_similar_lengths => NEAREST_LIST_COUNT,
+            _ => 1,
+        };
+        let lists = self.ranking.get_prefix(list_count).0.iter().copied();
+        let lists = codebook.table.lists.score_lists(query, lists).into_iter();
+        (lists.map(|list| codebook.compute_distortion(query, list))).reduce(f32::min)
+    }
+
+    fn is_rare_topic(&mut self) -> bool {
+        (self.ranking.compute_difficulty(self.cluster_version))
+            .is_some_and(|difficulty| difficulty.is_rare_topic)
     }
 
     /// Returns the fraction of the scanned codes that precede the late ones.
@@ -214,6 +213,9 @@ impl Prober<'_, '_> {
     /// Whether the order of the lists says little about the query: it is far from all centroids or from
     /// its best rows, or those are far from their centroids. No late row then reveals the missing ones.
     fn is_query_distant(&mut self) -> bool {
+        if self.is_rare_topic() {
+            return false;
+        }
         if let Some(distortion) = self.measure_distortion() {
             let mean_distortion = self.scanner.codebook.get_mean_distortion();
             if distortion < MAX_ORDINARY_DISTORTION_RATIO * mean_distortion
@@ -258,7 +260,9 @@ impl Prober<'_, '_> {
         let base_count = self.count_base_lists(budget, difficulty, effort_factor, row_share);
         let max_step_count = self.count_step_lists();
 
-        let may_converge = row_share >= MIN_CONVERGING_SHARE && budget.round != ProbeRound::Second;
+        let may_converge = !self.is_rare_topic()
+            && row_share >= MIN_CONVERGING_SHARE
+            && budget.round != ProbeRound::Second;
         let mut is_displaced = false;
         // A lazy filter's selectivity is known only from the rows that it has tested.
         while let probe_count = self.scanner.probe_table.probes.len()
