@@ -33,6 +33,8 @@ The 60,121 lists reach 0.950 with a budget of 100 and second rounds for 7% of th
 
 ## Rules
 
+[The difficulty of a query](query-difficulty.md) has since changed the lists of each query, the late rows and the calibration.
+
 - **The budget counts lists, not codes.** It then follows the growth of a collection under one codebook, and each codebook of a retraining gets its share.
   Codes only correct it for correlated filters: a round ends at three times the expected matches, and continues to that count if its lists held less than 0.4 of them.
 - **The coordinator decides on further rounds,** from one bit per candidate: whether it came from the second half of its part's codes. Each ranking of a page decides

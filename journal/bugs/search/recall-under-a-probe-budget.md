@@ -25,10 +25,17 @@ Cells are recall@10 and the index's CPU ms, for 500 queries among 1,000,000 Mini
 | A second round after 5 late rows of 30, instead of 6 | Unrelated queries kept 0.93 to 0.94. |
 | After 3 of 30 | They passed. It was not adopted: its cost for ordinary queries, whose second round takes eight times the lists, was not measured. |
 
+**Later fixes,** with [the difficulty of a query](../../decisions/query-difficulty.md), which also lowered the first budget to three times that of stored vectors.
+
+- Unrelated queries of one collection had 0.93 to 0.94, and a lazy filter on an untrained topic of another had 0.943. Both were dot products, whose queries were never compared with the
+  trained distortion, so they missed the converging round. A query now takes the length of a typical vector of the centroid for that comparison.
+- With the lower budget, the first collection then had 0.93 for a displaced search. Such a search now scans up to twice the codes if its lists with matches have little contrast.
+  Without that limit, `first_round_costs_less_than_a_scan_of_the_matches` failed.
+- The two expected failures in `random_recall.rs` are now ordinary tests, at the lower budget. 22 other seeds passed too, before that limit was added. `hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write` passes at seeds 1 to 3.
+
 **Still open.**
 
-- Unrelated queries of one collection have 0.93 to 0.94, and a lazy filter on an untrained topic of another has 0.943. Both are expected failures in `random_recall.rs`.
-- If easy queries and a write have lowered the budget, and harder queries follow without any write, the low budget stays: 0.944 in the simulator. `estimated_recall` shows it.
+- If easy queries and a write have lowered the budget, and harder queries follow without any write, the low budget stays: 0.944 in the simulator, before the later fixes, and 0.93 to 0.95 for real misspelled queries after them. `estimated_recall` shows it.
   Raising it at once would shift the pages of an unchanged collection, so one of the two promises must give way.
 
 **Tests.** `first_budget_serves_hard_queries_without_a_write`, and `recall_holds_under_a_probe_budget`. `hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write`
