@@ -35,7 +35,7 @@ impl Default for CodebookOptions {
     fn default() -> Self {
         Self {
             min_budgeted_vector_count: 1_000_000,
-            min_split_vector_count: 1_000_000,
+            min_split_vector_count: 100_000,
         }
     }
 }

@@ -322,24 +322,26 @@ fn borrow_sample_memory(
     (memory, sample_count)
 }
 
-/// `vector_count` is the size of the collection.
+/// `vector_count` is the size of the collection. The caller holds `borrowed_bytes` for `sample`, which the
+/// second level reuses.
 async fn train_in_two_levels(
     manager: &CodebookManager,
     collection: &Arc<Collection>,
     vector_name: &str,
     vector_count: u64,
     sample: TrainingSample,
+    borrowed_bytes: usize,
 ) -> CollectionResult<Codebook> {
     let (runtime, runner) = (&manager.runtime, BackgroundRunner(&manager.runtime));
     let start_time = Instant::now();
     let mut training = SplitTraining::from_sample(sample, &runner).await;
     tracing::info!(collection_id = %collection.id, vector_name, duration = ?start_time.elapsed(), "trained the first level of a codebook");
-    let max_bytes = training.get_memory_bytes() as u64;
+    let max_bytes = training.get_memory_bytes().saturating_sub(borrowed_bytes) as u64;
     let min_bytes = max_bytes.min(runtime.get_available_memory_bytes() / 8);
     let memory = runtime
         .get_memory_account()
         .borrow_bytes(min_bytes, max_bytes);
-    training.limit_memory(memory.get_byte_count() as usize);
+    training.limit_memory(borrowed_bytes + memory.get_byte_count() as usize);
     let start_time = Instant::now();
     let sample = if runtime.get_cluster_version() < ClusterVersion::V5 {
         let sample_count = training.get_vector_count();
@@ -375,7 +377,7 @@ async fn replace_codebook(
     }
     let target_count = sample.get_target_count();
     let dimension = collection.config.vectors[vector_name].dimension;
-    let (_memory, sample_count) = borrow_sample_memory(runner.0, target_count, dimension);
+    let (memory, sample_count) = borrow_sample_memory(runner.0, target_count, dimension);
     if sample_count < target_count {
         tracing::warn!(collection_id = %collection.id, vector_name, sample_count, target_count, "too little memory for a full training sample");
     }
@@ -393,7 +395,17 @@ async fn replace_codebook(
         return Err(Error::NotFound("all vectors were deleted during the sampling".into()).into());
     }
     let codebook = if is_split {
-        train_in_two_levels(manager, collection, vector_name, vector_count, sample).await?
+        let borrowed_bytes = memory.get_byte_count() as usize;
+        let borrowed_bytes = borrowed_bytes.saturating_sub(compute_sampling_bytes(runner.0));
+        train_in_two_levels(
+            manager,
+            collection,
+            vector_name,
+            vector_count,
+            sample,
+            borrowed_bytes,
+        )
+        .await?
     } else {
         train_codebook(sample, &runner).await
     };

@@ -47,6 +47,9 @@ struct Options {
     /// Trains on only this many vectors, as in a collection that has grown since.
     #[arg(long)]
     trained_count: Option<usize>,
+    /// Trains in two levels.
+    #[arg(long)]
+    split: bool,
     /// Orders the vectors by category, so that `--trained-count` omits whole categories.
     #[arg(long)]
     sort_by_category: bool,
@@ -95,9 +98,16 @@ async fn main() -> std::io::Result<()> {
         export_vectors(&dataset.vectors)?;
         return export_vectors(&dataset.queries);
     }
-    let sample = dataset.draw_sample(options.trained_count.unwrap_or(dataset.vectors.len()));
+    let trained_count = options.trained_count.unwrap_or(dataset.vectors.len());
     let start = Instant::now();
-    let codebook = train_codebook(sample, &TokioRunner).await;
+    let codebook = match options.split {
+        true => {
+            dataset
+                .train_in_two_levels(trained_count, &TokioRunner)
+                .await
+        }
+        false => train_codebook(dataset.draw_sample(trained_count), &TokioRunner).await,
+    };
     println!("trained in {:.1?}: {codebook:?}", start.elapsed());
 
     let start = get_thread_time();

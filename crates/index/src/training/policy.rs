@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::kmeans::group_by_cluster;
+use super::principal_axes::count_required_vectors;
 use crate::Codebook;
 use crate::encoding::find_nearest_lists;
 use crate::kernels::compute_squared_distance;
@@ -64,7 +65,9 @@ pub fn choose_sample_size(vector_count: u64, list_count: usize, dimension: usize
     let max_size = (MAX_SAMPLE_BYTES / dimension)
         .min(vector_count as usize)
         .max(1);
-    (SAMPLES_PER_LIST * limit_list_count(list_count, max_size) + DRIFT_SAMPLE_SIZE).min(max_size)
+    let training_count = (SAMPLES_PER_LIST * limit_list_count(list_count, max_size))
+        .max(count_required_vectors(dimension));
+    (training_count + DRIFT_SAMPLE_SIZE).min(max_size)
 }
 
 /// The squared distance from vectors to their nearest centroids.

@@ -32,14 +32,19 @@ const MAX_TAIL_DEVIATION: f32 = 0.01;
 /// The same for a sign code of all dimensions, multiplied by `sqrt(dimension)`.
 const SIGN_CODE_DEVIATION: f32 = 0.45;
 
+/// Returns the number of training vectors that a projection from `dimension` needs, or zero if it has none.
+pub fn count_required_vectors(dimension: usize) -> usize {
+    usize::from(PROJECTED_DIMENSIONS.contains(&dimension))
+        * (FITTED_VECTOR_COUNT + TEST_VECTOR_COUNT)
+}
+
 /// Returns `None` if the vectors are better encoded in all their dimensions.
 pub async fn train_projection(
     set: &Arc<TrainingSet>,
     runner: &impl JobRunner,
 ) -> Option<Projection> {
-    if !PROJECTED_DIMENSIONS.contains(&set.sample.params.dimension)
-        || set.training_indexes.len() < FITTED_VECTOR_COUNT + TEST_VECTOR_COUNT
-    {
+    let required_count = count_required_vectors(set.sample.params.dimension);
+    if required_count == 0 || set.training_indexes.len() < required_count {
         return None;
     }
     let job_set = set.clone();

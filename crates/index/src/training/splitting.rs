@@ -29,8 +29,10 @@ const PARTITION_COUNT_FACTOR: usize = 4;
 /// Suffices for a million lists of 384 dimensions. It also bounds the codebook, at a seventh of this.
 const MAX_SAMPLE_BYTES: usize = 4 << 30;
 
-/// Bounds the decoded residuals of one job. A larger partition is split into arbitrary parts.
+/// These bound the decoded residuals of one job. A larger partition is split into arbitrary parts.
 const MAX_JOB_BYTES: usize = 128 << 20;
+const MIN_SAMPLE_TO_JOB_RATIO: usize = 4;
+const MIN_PART_LEN: usize = 4096;
 
 /// A partition with at least twice this many points becomes several groups.
 const GROUP_POINT_COUNT: usize = 256 * SAMPLES_PER_LIST;
@@ -192,7 +194,8 @@ where
 }
 
 async fn split_partitions(sample: &Arc<ResidualSample>, runner: &impl JobRunner) -> Vec<Group> {
-    let max_len = MAX_JOB_BYTES / (sample.get_dimension() * size_of::<f32>());
+    let max_bytes = MAX_JOB_BYTES.min(sample.records.len() / MIN_SAMPLE_TO_JOB_RATIO);
+    let max_len = (max_bytes / (sample.get_dimension() * size_of::<f32>())).max(MIN_PART_LEN);
     let (sample, job_sample) = (sample.clone(), sample.clone());
     let parts = (runner.run_job(move || job_sample.group_by_partition(max_len))).await;
     map_chunks(runner, parts.len(), 1, move |part_indexes| {

@@ -1,7 +1,11 @@
 //! Generated vectors and exact answers, shared with `examples/measure_search.rs`.
 
+use std::convert::Infallible;
+
 use clap::ValueEnum;
-use liveshard_index::{TrainingSample, compute_score, normalize_vector};
+use liveshard_index::{
+    Codebook, JobRunner, TrainingSample, compute_score, normalize_vector, train_split_codebook,
+};
 use liveshard_model::{Distance, VectorParams};
 use rand::seq::{SliceRandom, index};
 use rand::{Rng, SeedableRng};
@@ -50,20 +54,50 @@ impl Dataset {
 
     /// Samples a collection that consists of the first `vector_count` vectors.
     pub fn draw_sample(&self, vector_count: usize) -> TrainingSample {
-        let mut sample = TrainingSample::new(self.params, vector_count as u64, 1);
-        let indexes = index::sample(
-            &mut ChaCha8Rng::seed_from_u64(2),
-            vector_count,
-            sample.get_target_count(),
-        );
-        for batch in indexes.into_vec().chunks(256) {
-            let vectors: Vec<_> = batch
-                .iter()
-                .map(|&index| &self.vectors[index][..])
-                .collect();
-            sample.push_vectors(&vectors.concat());
+        let sample = TrainingSample::new(self.params, vector_count as u64, 1);
+        self.fill_sample(sample, vector_count)
+    }
+
+    /// Trains on a collection that consists of the first `vector_count` vectors.
+    #[allow(dead_code, reason = "not every example calls it")]
+    pub async fn train_in_two_levels(
+        &self,
+        vector_count: usize,
+        runner: &impl JobRunner,
+    ) -> Codebook {
+        let sample = TrainingSample::new(self.params, vector_count as u64, 1).for_splitting();
+        let sample = self.fill_sample(sample, vector_count);
+        let stream_vectors = |sample_count| {
+            let batches = self.draw_batches(vector_count, sample_count, 3);
+            futures::stream::iter(batches.map(Ok::<_, Infallible>))
+        };
+        let Ok(codebook) = train_split_codebook(sample, usize::MAX, stream_vectors, runner).await;
+        codebook
+    }
+
+    fn fill_sample(&self, mut sample: TrainingSample, vector_count: usize) -> TrainingSample {
+        for batch in self.draw_batches(vector_count, sample.get_target_count(), 2) {
+            sample.push_vectors(&batch);
         }
         sample
+    }
+
+    /// Yields `sample_count` of the first `vector_count` vectors, in concatenated batches.
+    fn draw_batches(
+        &self,
+        vector_count: usize,
+        sample_count: usize,
+        seed: u64,
+    ) -> impl Iterator<Item = Vec<f32>> {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut indexes = index::sample(random, vector_count, sample_count).into_iter();
+        (0..sample_count.div_ceil(256)).map(move |_| {
+            let vectors = indexes
+                .by_ref()
+                .take(256)
+                .map(|index| &self.vectors[index][..]);
+            Vec::from_iter(vectors).concat()
+        })
     }
 
     /// The exact score of vector `id`, negated if lower is better.
