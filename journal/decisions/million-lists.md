@@ -1,7 +1,7 @@
 # A million lists
 
 This is the first comparison, which the million lists lost. The [probe budget](probe-budget.md) reversed that, and they are now trained from
-100 million vectors. It also answers the question that is left open below.
+100 million vectors. It also answers the question that is left open below. [training-time.md](training-time.md) has the present form of the training.
 
 ## Problem
 

@@ -13,6 +13,8 @@ A collection is trained again when it has doubled or drifted, and each replica t
 | Encoding and reading, in all | 85 to 125 CPU hours, and 37 TB | Calculated |
 | Memory | Under 1.25 times that of the points | Measured in the simulator, on 4,000 points |
 
+The nodes have since taken over the work on the sample, and send 4 GB; see [training-time.md](training-time.md).
+
 Searches meanwhile scan both codebooks, rank the lists of the previous one in each part, and use no filter columns. That was not measured. Before the columns, a filter took 5 to 19 ms per shard.
 All replicas do this at once, so **a collection of that size needs several times its CPUs during a retraining.**
 

@@ -288,3 +288,47 @@ fn build_table(groups: Vec<KeyedGroup>, origin: &[f32]) -> CentroidTable {
     };
     CentroidTable::from_groups(outlier_groups.into_iter().chain(members), origin)
 }
+
+#[cfg(test)]
+mod tests {
+    use liveshard_model::{Distance, VectorParams};
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::InlineRunner;
+
+    /// The first level cuts through most of these clusters, so their points must move between partitions.
+    #[tokio::test]
+    async fn two_levels_have_no_more_distortion_than_one() {
+        const DIMENSION: usize = 384;
+        const VECTOR_COUNT: usize = 16_000;
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let centers = Vec::from_iter((0..400 * DIMENSION).map(|_| random.random_range(-1.0..1.0)));
+        let values = centers
+            .iter()
+            .cycle()
+            .take((VECTOR_COUNT + 1000) * DIMENSION);
+        let mut vectors =
+            Vec::from_iter(values.map(|value| value + random.random_range(-1.5..1.5)));
+        let new_vectors = vectors.split_off(VECTOR_COUNT * DIMENSION);
+        let params = VectorParams::from_dense(DIMENSION, Distance::Euclid);
+        let fill_sample = |mut sample: TrainingSample| {
+            sample.push_vectors(&vectors[..sample.get_target_count() * DIMENSION]);
+            sample
+        };
+        let create_sample = || TrainingSample::new(params, VECTOR_COUNT as u64, 1);
+        let one_level = train_codebook(fill_sample(create_sample()), &InlineRunner).await;
+        let sample = fill_sample(create_sample().for_splitting());
+        let stream_vectors = |_| futures::stream::iter([Ok::<_, ()>(vectors.clone())]);
+        let two_levels = train_split_codebook(sample, usize::MAX, stream_vectors, &InlineRunner);
+        let [expected, actual] = [one_level, two_levels.await.unwrap()].map(|mut codebook| {
+            codebook.distortion = codebook.measure_distortion(&new_vectors);
+            codebook.get_mean_distortion()
+        });
+        assert!(
+            actual <= expected,
+            "distortion is {actual}, expected at most {expected}"
+        );
+    }
+}

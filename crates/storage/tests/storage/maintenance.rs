@@ -484,3 +484,26 @@ fn deferred_indexes_make_a_checkpoint_due_while_deletions_continue() {
         assert!(replica.store.is_checkpoint_due());
     });
 }
+
+#[test]
+fn batches_of_a_stratified_sample_span_the_column_and_do_not_overlap() {
+    run_simulation(2, async |simulation| {
+        let mut replica = TestReplica::create(simulation.add_node("a")).await;
+        replica
+            .apply_write(Workload::new(2).generate_upsert(0..100, Some(0)))
+            .await;
+        let view = replica.store.load_view();
+        let column = view.get_vector_column("").unwrap();
+        let mut all_rows = column.sample_rows(usize::MAX, 0);
+        assert_eq!(column.sample_strata(1000, 1, 0), all_rows);
+        all_rows.sort_unstable();
+        let mut sampled_rows = std::collections::BTreeSet::new();
+        for batch_index in 0..5 {
+            let rows = column.sample_strata(10, 1, batch_index);
+            let median_row = all_rows[all_rows.len() / 2];
+            assert_eq!(rows.iter().filter(|&&row| row < median_row).count(), 5);
+            sampled_rows.extend(rows);
+        }
+        assert_eq!(sampled_rows.len(), 50);
+    });
+}
