@@ -84,6 +84,8 @@ Generated data, 600 queries. Cells are recall@10, the share of later rounds, and
 On eight processes with 200,000 real points and `--shop-queries`, before the rule for rare topics, the budgets were 132 and then 107 with a filter, against 246. The recalls were 0.974 without a filter,
 0.974 for prices and 0.962 for categories, against 0.976, 0.976 and 0.975. No request failed. Other jobs disturbed the times of that single run too much for a comparison.
 
+On 120 machines, also before that rule, the first budget was 192, and then 92 and 124, at a recall of 0.986 for the mix. A search had 41 to 43 scans. Those were other machines, with other changes too.
+
 ## What stands in the way
 
 - A search that scans only 8,000 matches still takes 3 ms in 40 groups, so half of the remaining time is the fixed cost of the parts.
