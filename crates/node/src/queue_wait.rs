@@ -28,6 +28,8 @@ const RATE_PERIOD: Duration = Duration::from_millis(300);
 const SUSTAINED_RATE_PERIOD: Duration = Duration::from_secs(2);
 /// Added to each limit, so that coordinators with different service times all keep a share.
 const EXTRA_PENDING_COUNT: usize = 8;
+/// The standard deviations of the pending count that each limit allows for.
+const DEVIATION_COUNT: usize = 3;
 const MIN_PENDING_LIMIT: usize = 4 * EXTRA_PENDING_COUNT;
 
 /// Admits one class of requests.
@@ -193,7 +195,10 @@ impl Backlog {
                 held_count = pending_count.saturating_sub(count_requests(latency));
             }
         }
-        let queued_count = count_requests(self.compute_target_latency()) + EXTRA_PENDING_COUNT;
+        // Random arrivals vary by the square root. A limit within that range would refuse a few requests
+        // in each second below the capacity, and so keep the backlog from expiring.
+        let mean_count = count_requests(self.compute_target_latency());
+        let queued_count = mean_count + DEVIATION_COUNT * mean_count.isqrt() + EXTRA_PENDING_COUNT;
         self.pending_limit = MIN_PENDING_LIMIT.max(queued_count + held_count);
     }
 

@@ -107,6 +107,21 @@ async fn random_arrivals_at_many_coordinators_raise_no_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn random_arrivals_below_the_capacity_do_not_prolong_an_overload() {
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    let latencies = send_load(Load {
+        rates: &[&[2000; 3][..], &[875; 9]].concat(),
+        coordinator_count: 5,
+        choose_coordinator: &|index, arrival_ms| hasher.hash_one((index, arrival_ms)),
+        get_delay_ms: &|arrival_ms| if arrival_ms < 3000 { 50 } else { 160 },
+        ..DEFAULT_LOAD
+    })
+    .await;
+    assert!(latencies[2].len() < 2000);
+    assert_eq!(latencies[8..].concat().len(), 4 * 875);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slight_overload_does_not_accumulate() {
     let latencies = send_load(Load {
         rates: &[1050; 20],
