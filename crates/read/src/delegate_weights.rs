@@ -22,6 +22,10 @@ const UTILIZATION_MARGIN: f64 = 0.05;
 /// A weight changes by this much per second for each halving or doubling of the idle time, relative to
 /// the target. A heartbeat delivers the effect after about a second, so a higher gain would oscillate.
 const WEIGHT_GAIN: f64 = 0.3;
+/// A node whose heartbeats take this multiple of the median, plus the margin, coordinates nothing. Its
+/// pauses would delay each round of a search, long before they show in its utilization.
+const ROUND_TRIP_FACTOR: u32 = 2;
+const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(4);
 /// Stands for the idle share of a saturated node.
 const MIN_IDLE_SHARE: f64 = 0.02;
 
@@ -40,18 +44,19 @@ impl DelegateWeights {
             return;
         }
         self.update_time = Some(Instant::now());
-        let slow_ids = transport.list_slow_nodes();
+        let get_round_trip = |&node_id| transport.get_peer_status(node_id).typical_round_trip_time;
+        let mut round_trips = Vec::from_iter(map.nodes.keys().filter_map(get_round_trip));
+        round_trips.sort_unstable();
+        let max_round_trip = (round_trips.get(round_trips.len() / 2))
+            .map(|&median| median * ROUND_TRIP_FACTOR + ROUND_TRIP_MARGIN);
         let utilizations = order_nodes(map).map(|node_id| {
             let status = transport.get_peer_status(node_id);
-            let is_usable = status.is_responsive() && !slow_ids.contains(&node_id);
+            let is_usable =
+                status.is_responsive() && status.typical_round_trip_time <= max_round_trip;
             let utilization = f64::from(status.gauges.cpu_permille) / 1000.0;
             (node_id, is_usable.then_some(utilization))
         });
         self.update_weights(&Vec::from_iter(utilizations), duration.unwrap_or_default());
-    }
-
-    pub fn has_zero_weight(&self, node_id: NodeId) -> bool {
-        self.nodes.contains(&(node_id, 0.0))
     }
 
     /// `utilizations` have lasted for `duration`, and are `None` for nodes that are slow or silent.

@@ -19,11 +19,17 @@ use liveshard_runtime::{
 };
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, timeout},
+};
 
 use crate::{
-    delegate_choice::Topology, query_executor::QueryExecutor, remote_part::measure_encoding,
-    search::is_one_page, search_dispatch::coordinate_searches,
+    delegate_choice::Topology,
+    query_executor::{MAX_DELEGATED_SEARCH_COUNT, QueryExecutor},
+    remote_part::measure_encoding,
+    search::is_one_page,
+    search_dispatch::coordinate_searches,
 };
 
 /// A page with a higher limit or a larger encoding runs on its own coordinator.
@@ -38,6 +44,11 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
 const TIMEOUT_FACTOR: u32 = 4;
 /// Longer than a failover, which delays the searches of all coordinators alike.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// A delegate declines searches beyond this count, or beyond this rate times the mean latency of its own
+/// searches if that is more. After a step in the load, all nodes underestimate their rates and choose
+/// the same few delegates, whose queues would take seconds to drain.
+const MIN_PENDING_LIMIT: usize = 128;
+const MAX_ACCEPTED_RATE: f64 = 1_000.0;
 
 type Rankings = Vec<Vec<ScoredRecord>>;
 
@@ -143,8 +154,8 @@ fn choose_delegates(
     Some((node_ids.next()?, node_ids.next().unwrap_or(own_id)))
 }
 
-/// Returns `None` if this node must coordinate `search` itself. A hedge goes to another delegate
-/// where there is one, so that a pause of the cluster does not end all batching.
+/// Returns `None` if this node must coordinate `search` itself. A hedge or a declined search goes to
+/// another delegate where there is one, so that a pause of the cluster does not end all batching.
 async fn call_delegates(
     executor: &QueryExecutor,
     search: &DelegatedSearch,
@@ -154,10 +165,16 @@ async fn call_delegates(
     let (reader, history) = (&executor.reader, &executor.search_history);
     let _timer = reader.runtime.start_stage(Stage::Delegation);
     let hedge_delay = MIN_HEDGE_DELAY.max(history.lock().get_mean_latency() * HEDGE_DELAY_FACTOR);
+    let timeout_duration = MIN_TIMEOUT.max(hedge_delay * TIMEOUT_FACTOR);
     let call_delegate = async |node_id| reader.transport.call(node_id, search).await.ok()?;
     let mut primary = pin!(call_delegate(primary_id));
     let mut hedge_rankings = None;
     let rankings = match timeout(hedge_delay, &mut primary).await {
+        Ok(None) if secondary_id != reader.transport.get_node_id() => {
+            let retry = timeout(timeout_duration, call_delegate(secondary_id));
+            hedge_rankings = retry.await.ok().flatten();
+            None
+        }
         Ok(rankings) => rankings,
         Err(_) => {
             let hedge = async {
@@ -167,7 +184,6 @@ async fn call_delegates(
                     false => None,
                 }
             };
-            let timeout_duration = MIN_TIMEOUT.max(hedge_delay * TIMEOUT_FACTOR);
             tokio::select! {
                 biased;
                 rankings = timeout(timeout_duration, primary) => rankings.ok().flatten(),
@@ -191,21 +207,21 @@ fn measure_rankings(rankings: &Rankings) -> Result<usize> {
     Ok(size.get_memory_bytes())
 }
 
-/// A node knows that it is saturated about a second before its peers do.
-fn is_unfit_delegate(executor: &QueryExecutor) -> bool {
-    let (reader, mut weights) = (&executor.reader, executor.delegate_weights.lock());
-    weights.refresh_weights(&reader.transport, &reader.cluster.load_map());
-    weights.has_zero_weight(reader.transport.get_node_id())
+/// Returns `None` if this node declines the search. While all searches are slow, more are pending at the
+/// same rate. Declining those would return them to saturated nodes, which cannot fill frames.
+fn admit_delegated_search(executor: &QueryExecutor) -> Option<SemaphorePermit<'_>> {
+    let permit = executor.delegate_permits.try_acquire().ok()?;
+    let pending_count = MAX_DELEGATED_SEARCH_COUNT - executor.delegate_permits.available_permits();
+    let latency = executor.search_history.lock().get_mean_latency();
+    let limit = MIN_PENDING_LIMIT.max((MAX_ACCEPTED_RATE * latency.as_secs_f64()) as usize);
+    (pending_count <= limit).then_some(permit)
 }
 
 async fn serve_delegated_search(
     executor: Arc<QueryExecutor>,
     search: DelegatedSearch,
 ) -> Option<Rankings> {
-    let _permit = executor.delegate_permits.try_acquire().ok()?;
-    if is_unfit_delegate(&executor) {
-        return None;
-    }
+    let _permit = admit_delegated_search(&executor)?;
     let (runtime, cluster) = (&executor.reader.runtime, &executor.reader.cluster);
     runtime.pass_failpoint("node.delegated_search").await;
     // The caller's hedge and timeout bound this wait.

@@ -12,9 +12,8 @@ use crate::{
     search_phases::SearchPhase, shard_reader::ShardReader,
 };
 
-/// A delegate declines searches beyond this count. After a step in the load, all nodes underestimate
-/// their rates and choose the same few delegates, whose queues would take seconds to drain.
-const MAX_DELEGATED_SEARCH_COUNT: usize = 128;
+/// Bounds the memory of the searches that a delegate coordinates for others.
+pub(crate) const MAX_DELEGATED_SEARCH_COUNT: usize = 1024;
 /// When one replica set stalls, the delegates of all searches are late, and hedges only add load.
 const MAX_DELEGATE_HEDGE_COUNT: usize = 4;
 

@@ -161,3 +161,55 @@ fn searches_of_over_20_nodes_are_delegated_to_the_node_with_the_fewest_shards() 
         assert_eq!(counts, Vec::from_iter(expected));
     });
 }
+
+#[test]
+fn delegate_with_a_few_times_the_usual_round_trip_loses_its_role() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
+        let counts = count_delegated_searches(&workload, &hosts, 20, 1).await;
+        let index = counts.iter().position_max().unwrap();
+        for host in &hosts {
+            let network = simulation.get_network();
+            network.set_link_latency_ms(&hosts[index].machine, &host.machine, 11..=11);
+        }
+        sleep(Duration::from_secs(10)).await;
+        let counts = count_delegated_searches(&workload, &hosts, 20, 1).await;
+        assert_eq!(counts[index], 0, "{counts:?}");
+    });
+}
+
+#[test]
+fn delegates_decline_no_search_while_all_searches_are_slow() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
+        let delay_parts = join_all(hosts.iter().map(async |host| {
+            loop {
+                let _hold = host
+                    .machine
+                    .get_failpoints()
+                    .hold_failpoint("node.read_views");
+                sleep(Duration::from_millis(800)).await;
+            }
+        }));
+        let send_searches = async |search_count: u32| {
+            let indexes = (0..search_count).cartesian_product(&hosts);
+            let searches = indexes.map(async |(index, host)| {
+                sleep(Duration::from_millis(25) * index).await;
+                workload.search_neighbors(host, 1).await.unwrap();
+            });
+            join_all(searches).await;
+        };
+        let count_coordinators = async {
+            sleep(Duration::from_secs(5)).await;
+            let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+            let counters = Vec::from_iter(failpoints.map(|set| set.count_hits(FAILPOINT_NAME)));
+            sleep(Duration::from_millis(1_600)).await;
+            let counts = Vec::from_iter(counters.iter().map(|counter| counter.get_hit_count()));
+            // Three delegates serve the other 21 nodes, and each has up to 224 pending searches.
+            let counts = Vec::from_iter(counts.into_iter().filter(|&count| count > 0));
+            assert_eq!(counts, [7 * 64; 3]);
+        };
+        let load = async { tokio::join!(send_searches(280), count_coordinators) };
+        tokio::select! { biased; _ = load => {}, _ = delay_parts => {} }
+    });
+}
