@@ -90,9 +90,14 @@ Its first version was 35% to 45% slower, because `array::map` was not inlined, w
 | Their training that started during the upload | 91 s for 3.5 million vectors | 21 s for 4.1 million: first sample 3, first level 3, records 2, lists and publication 13 |
 | From its publication to the probe budget | 32 s | 22 s |
 | 4 processes of 3 CPUs, a training for 1,050,000 768-d vectors | 89 s | 19 s |
+| The scenario `retrain` of `tools/measure_rebuilds.py`, until `green` | Unfinished after 330 s, in earlier runs | 70 s; 33 s at a fixed 60 searches/s |
+| One node of 640 MiB, 280,000 1536-d vectors | Half a sample, in an [earlier run](../bugs/memory/training-exhausted-memory.md) | The full sample and list count; recall@10 0.99 |
 
 The runs on 120 machines are no controlled comparison: the second had AVX-512, more starved machines, and other changes. Its recall@10 was 0.986. **It also needed only one training,** since 8 million is less than
 twice 4.1 million. A training for 8 million after the upload would give about 50 s, and up to 60 s if it had to wait for the encoding under an earlier codebook. Those two figures are calculated.
+
+No request of `retrain` failed, and its recall@10 was 0.997. The search p99 during the retraining was **17 times** the steady one in the first run, at a load average of 130 with other clusters on the
+same CPUs, and 0.8 times in the second, at 80. The first run was as slow while one node clustered as while all encoded, which points to the other jobs. It has not run on an idle machine.
 
 ## What stands in the way
 
@@ -100,4 +105,5 @@ twice 4.1 million. A training for 8 million after the upload would give about 50
 | --- | --- | --- |
 | The trainer clusters alone, even if its machine is starved | 13 of 21 s; 37 of its 51 CPU s are reassignments, mostly in the kernel | 8-bit points, or keeping each partition's records on a node of its own |
 | Each replica encodes all its vectors | 150 to 170 µs per vector, or 8 s per machine. 38% are the estimates of 6,200 lists, of which 4,300 are outliers, and 8% the sorting of all groups | Estimate the outliers for 16 vectors at once by table lookups, or [encode once per shard](retraining-large-collections.md) |
+| Records are read one by one, even if the sample is most of the collection. One level read dense ranges | Without the page cache, the node of 640 MiB took 42 s for 203,000 records, and 7 s for all else | Sample runs of adjacent rows when the sample is dense |
 | A training that an upload has outgrown is still published and encoded | Up to 20 s, calculated | Cancel it once the upload has ended |
