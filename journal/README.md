@@ -30,6 +30,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Training, distributing and replacing codebooks](decisions/codebook-lifecycle.md)
 - [Compact probe plans, and the cost of a part](decisions/compact-plans.md)
 - [A review of consensus, reads and old disks](decisions/consensus-review.md)
+- [The packets that are no part of a search](decisions/control-packets.md)
 - [Repairing corrupt files](decisions/corruption-repair.md)
 - [Model-checking the cutover](decisions/cutover-model.md)
 - [Datatypes and multi-vectors](decisions/datatypes-and-multi-vectors.md)
@@ -93,6 +94,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Converting two protocols into one model](decisions/protocol-conversion.md)
 - [Publishing shard maps and tables: RCU, epochs or reference counts](decisions/publishing-shard-tables.md)
 - [Qdrant's test suites](decisions/qdrant-test-suites.md)
+- [Lists by the difficulty of a query, and a calibration from one curve](decisions/query-difficulty.md)
 - [Replacing a rack under load](decisions/rack-replacement.md)
 - [An own Raft core instead of openraft](decisions/raft-core.md)
 - [The read barrier](decisions/read-barrier.md)
@@ -118,6 +120,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [One row of the retailer's cluster](decisions/row-of-machines.md)
 - [Lowering the cost of a search](decisions/search-cost.md)
 - [Delegating wide searches](decisions/search-delegation.md)
+- [The cost of a wide search outside its scans](decisions/search-overhead.md)
 - [Planning a search once, and rescoring it globally](decisions/search-phases.md)
 - [Peer encryption, client access control and parser fuzzing](decisions/security.md)
 - [The server binary links no test code](decisions/server-without-test-code.md)
@@ -138,6 +141,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Tagged fields for new metadata](decisions/tagged-metadata.md)
 - [Text analysis, scoring and keyword prefixes](decisions/text-indexes.md)
 - [Where the time goes on 120 machines](decisions/time-use.md)
+- [The time of a training](decisions/training-time.md)
 - [The CPU time and the network queue of a transfer](decisions/transfer-cpu-and-network.md)
 - [The priority of rebuilds, and the slots of a rebalance](decisions/transfer-priority.md)
 - [Geo counts, facets, phrases and exact search](decisions/untuned-reads.md)

@@ -75,3 +75,14 @@ add up to 24 parts per search. Coordination is a third of a node's load, and mov
 ## Two slow machines of 24
 
 Does the capacity follow the sum of the machines? On one machine, 24 processes compete for the same CPUs, so the time that two of them lose goes to the others.
+
+24 such machines held 2 million points in eight sets of two shards, with the build of the second run. Two servers were confined to one CPU, which is about 40% of what a server otherwise gets. The hosts also took over a core from about
+four machines at a time. Cells are the successful searches of 15,000 offered per second, in three alternating windows of 6 s.
+
+| Slow servers | Successful searches/s |
+| --- | --- |
+| None | 14,950; all; all |
+| Two, in different sets | 14,483; 14,257; 14,324 |
+| Two, in one set | 13,341; 13,720; 14,513 |
+
+That is 3% to 11% less, but **only a lower bound of the loss**: the intact cluster had 1.1 idle cores per machine, as at the saturation of 120, and was offered no more. Right after `green`, it served 12,000/s, and only 10,500/s of 18,000 and of 26,000. That was not traced.
