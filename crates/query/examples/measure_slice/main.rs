@@ -49,8 +49,8 @@ use support::split_range;
 use training::train_on_ids;
 
 const QUERY_COUNT: usize = 1000;
-/// Suffices for all filters at a budget of 800. A shorter plan moves ranking into the measured part.
-const PLANNED_LIST_COUNT: usize = 16_384;
+/// The longest plan of a coordinator. A search that needs more lists ranks them in the measured part.
+const PLANNED_LIST_COUNT: usize = 32_768;
 /// Within this time, an idle shard merges its deltas and updates its columns.
 const COLUMN_UPDATE_DELAY: Duration = Duration::from_secs(32);
 
