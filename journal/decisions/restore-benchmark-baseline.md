@@ -52,5 +52,13 @@ The third window adds 25 s to a run, and moves the steady window away from the c
 - The lowest of three noisy values is biased low, so the ratio errs towards reporting a regression. Compare it only with ratios
   of the same definition.
 - A disturbance of all three windows that spares the restore still lowers the ratio.
-- The other scenarios still divide by their steady window, because their fault changes what serves the load. They are affected too:
-  two of the six runs of `kill` had steady p99s of 21.2 and 36.1 ms, against 9.5 to 13.0, and ratios of 0.98 and 0.75.
+
+## The other scenarios
+
+They kept their steady window at first, because their fault changes what serves the load. But two of the six runs of `kill` had steady p99s of 21.2 and 36.1 ms,
+against 9.5 to 13.0, and ratios of 0.98 and 0.75. So all scenarios, and the unmoved collection, now use the lower of the steady and the recovered window.
+If the fault leaves a faster cluster, that errs towards a miss.
+
+Stolen time does not explain the disturbance. In a run of `snapshot` with no stolen time, the 1-second p99 rose from 7 to 11 ms to 24 to 29 ms in the last three seconds of the
+steady window, and the ratio was 0.51 instead of 0.81. The nodes' CPU use rose from 68% to 76%, and the standard deviation of their parts per second from 12 to 73.
+The recovered p99 was 12.5 ms, so that baseline was still too high. `kill` had three such seconds too. The cause is still not established; the repeated calibration of the probe budget would fit.

@@ -6,7 +6,6 @@
 use liveshard_load_generator::statistics::TrafficSummary;
 use serde::Serialize;
 
-use super::options::Fault;
 use super::report::PhaseReports;
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -16,14 +15,10 @@ pub(super) struct Baseline {
 }
 
 impl Baseline {
-    /// A backup and its restore leave the measured collection and its nodes unchanged, so the
-    /// windows before the backup and after the restore are baselines too, and the lowest p99 counts.
-    /// After any other fault, different nodes, replicas or indexes serve the load.
-    pub fn from_windows(fault: Fault, steady: &TrafficSummary, phases: &PhaseReports) -> Self {
+    /// The lowest p99 of the windows without a fault or a transfer counts.
+    pub fn from_windows(steady: &TrafficSummary, phases: &PhaseReports) -> Self {
         let mut windows = vec![steady];
-        if fault == Fault::RestoreBackup {
-            windows.extend(phases.before_backup.iter().chain(&phases.recovered));
-        }
+        windows.extend(phases.before_backup.iter().chain(&phases.recovered));
         let find_lowest = |get_p99_ms: fn(&TrafficSummary) -> f64| {
             let values = windows.iter().map(|window| get_p99_ms(window));
             // A window without such requests has a p99 of 0.
@@ -44,12 +39,7 @@ mod tests {
     use super::*;
 
     /// The arguments are the search p99s of the windows. Each write p99 is half as high.
-    fn compute_baseline(
-        fault: Fault,
-        before_backup_ms: f64,
-        steady_ms: f64,
-        recovered_ms: f64,
-    ) -> Baseline {
+    fn compute_baseline(before_backup_ms: f64, steady_ms: f64, recovered_ms: f64) -> Baseline {
         let build_window = |p99_ms: f64| {
             let mut window = TrafficSummary::from_samples([]);
             (window.searches.p99_ms, window.writes.p99_ms) = (p99_ms, p99_ms / 2.0);
@@ -60,7 +50,7 @@ mod tests {
             recovered: Some(build_window(recovered_ms)),
             ..PhaseReports::default()
         };
-        Baseline::from_windows(fault, &build_window(steady_ms), &phases)
+        Baseline::from_windows(&build_window(steady_ms), &phases)
     }
 
     const UNDISTURBED: Baseline = Baseline {
@@ -69,31 +59,19 @@ mod tests {
     };
 
     #[test]
-    fn one_undisturbed_window_sets_the_baseline_of_a_restore() {
+    fn one_undisturbed_window_sets_the_baseline() {
         for [before_backup_ms, steady_ms, recovered_ms] in [
             [10.0, 28.0, 28.0],
             [28.0, 10.0, 28.0],
             [28.0, 28.0, 10.0],
+            [0.0, 28.0, 10.0],
             [10.0, f64::INFINITY, 0.0],
         ] {
-            let baseline = compute_baseline(
-                Fault::RestoreBackup,
-                before_backup_ms,
-                steady_ms,
-                recovered_ms,
-            );
+            let baseline = compute_baseline(before_backup_ms, steady_ms, recovered_ms);
             assert_eq!(
                 baseline, UNDISTURBED,
                 "{before_backup_ms}, {steady_ms}, {recovered_ms}"
             );
         }
-    }
-
-    #[test]
-    fn other_faults_use_only_the_steady_window() {
-        assert_eq!(
-            compute_baseline(Fault::Retrain, 0.0, 10.0, 4.0),
-            UNDISTURBED
-        );
     }
 }

@@ -155,9 +155,15 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
 
     let records = benchmark.stop_load(load).await?;
     let windows = [steady_window, failed_at..ended_at];
+    let recovered_window = ended_at..ended_at + options.recovered_duration;
     let mut unmoved_report = None;
     if let Some((collection, load)) = unmoved_collection.zip(unmoved_load) {
-        let evaluation = collection.evaluate_load(load, windows.clone(), &mut benchmark.run.report);
+        let evaluation = collection.evaluate_load(
+            load,
+            windows.clone(),
+            recovered_window.clone(),
+            &mut benchmark.run.report,
+        );
         unmoved_report = Some(evaluation.await?);
     }
     let failover_end = failed_at + Duration::from_secs(options.get_failover_seconds() as u64);
@@ -171,11 +177,11 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         running: summarize_intervals(&records, &monitor.alternation.running_intervals),
         paused: summarize_intervals(&records, &monitor.alternation.paused_intervals),
         cutovers: summarize_intervals(&records, &monitor.cutover_intervals),
-        recovered: summarize_phase(ended_at..ended_at + options.recovered_duration),
+        recovered: summarize_phase(recovered_window),
     };
     let [steady, rebuild] = benchmark.evaluate_records(&records, windows);
     let (before, after) = (&steady.traffic, &rebuild.traffic);
-    let baseline = Baseline::from_windows(options.fault, &before.total, &phases);
+    let baseline = Baseline::from_windows(&before.total, &phases);
     let targets = monitor.targets.iter().map(|(&node_index, history)| {
         let disk = steady_disks.get(node_index).zip(disks.get(node_index));
         TargetReport::new(options, node_index, history, disk, [before, after])

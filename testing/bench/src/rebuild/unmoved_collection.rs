@@ -20,8 +20,11 @@ use reqwest::Method;
 use serde::Serialize;
 use serde_json::json;
 
+use super::baseline::Baseline;
 use super::faults::select_failed_nodes;
 use super::options::RebuildOptions;
+use super::report::PhaseReports;
+use super::summarize_intervals;
 use crate::benchmark::create_collection;
 use crate::deployment::Deployment;
 
@@ -40,6 +43,7 @@ pub struct UnmovedCollection {
 #[derive(Serialize)]
 pub struct UnmovedReport {
     pub search_p99_ratio: f64,
+    baseline: Baseline,
     steady: WindowReport,
     rebuild: WindowReport,
 }
@@ -99,6 +103,7 @@ impl UnmovedCollection {
         mut self,
         load: Load,
         windows: [Range<Instant>; 2],
+        recovered_window: Range<Instant>,
         total: &mut RunReport,
     ) -> Result<UnmovedReport> {
         let records = self.run.stop_load(load).await;
@@ -111,9 +116,14 @@ impl UnmovedCollection {
             "the replicas of {COLLECTION_NAME} are {replicas:?}, expected {:?}",
             self.replicas
         );
-        let get_p99_ms = |window: &WindowReport| window.traffic.total.searches.p99_ms;
+        let phases = PhaseReports {
+            recovered: summarize_intervals(&records, &[recovered_window]),
+            ..PhaseReports::default()
+        };
+        let baseline = Baseline::from_windows(&steady.traffic.total, &phases);
         Ok(UnmovedReport {
-            search_p99_ratio: get_p99_ms(&rebuild) / get_p99_ms(&steady),
+            search_p99_ratio: rebuild.traffic.total.searches.p99_ms / baseline.search_p99_ms,
+            baseline,
             steady,
             rebuild,
         })
