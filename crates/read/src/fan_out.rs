@@ -39,8 +39,6 @@ use crate::{
 
 /// Multiplies the stall delay of an expensive read, whose low-priority threads may wait for a CPU.
 const EXPENSIVE_STALL_FACTOR: u32 = 3;
-/// A deferred hedge is checked again after this fraction of its read's age.
-const HEDGE_CHECK_INTERVAL_DIVISOR: u32 = 4;
 /// Ends a read without progress that no other replica can serve. Exceeds the wait for memory.
 const STALLED_READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -328,18 +326,11 @@ impl<O: ReadOperation> FanOut<'_, O> {
         if self.is_hedged() {
             let flush_interval = attempt.frame_budget.map(|budget| budget.flush_interval);
             let (start_time, delay) = (Instant::now(), router.get_hedge_delay());
-            let mut _overdue_read = None;
             let wait_for_hedge_time = async {
                 sleep_until(start_time + delay + flush_interval.unwrap_or_default()).await;
-                _overdue_read = Some(router.track_overdue_read(assignment.node_id));
-                while self.is_hedged()
-                    && let Ok(collection) = get_placement(&self.reader.cluster, self.resolved)
-                    && let duration = router.estimate_hedge_duration(&collection, assignment)
-                    && let elapsed = start_time.elapsed()
-                    && elapsed < duration
-                {
-                    let interval = delay.max(elapsed / HEDGE_CHECK_INTERVAL_DIVISOR);
-                    sleep(interval.min(duration - elapsed)).await;
+                if let Ok(collection) = get_placement(&self.reader.cluster, self.resolved) {
+                    let duration = router.estimate_hedge_duration(&collection, assignment);
+                    sleep_until(start_time + duration).await;
                 }
             };
             tokio::select! {

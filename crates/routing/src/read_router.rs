@@ -65,8 +65,6 @@ struct RouterState {
 #[derive(Clone, Copy, Default)]
 struct NodeLoad {
     pending_read_count: u32,
-    /// The pending reads that have exceeded their hedge delay.
-    overdue_read_count: u32,
     penalty_end_time: Option<Instant>,
 }
 
@@ -173,9 +171,6 @@ impl ReadRouter {
 
     /// Returns how long the other replicas would need for `assignment`. An earlier hedge would only
     /// load a slow node, on whose barrier answers the first attempt may depend.
-    ///
-    /// An overdue read shows a replica's backlog long before its utilization or its cost does. Hedges
-    /// would turn a short overload of all replicas into a long one.
     pub fn estimate_hedge_duration(
         &self,
         collection: &Collection,
@@ -191,14 +186,11 @@ impl ReadRouter {
                     {
                         return Some(SLOW_NODE_HEDGE_DELAY);
                     }
-                    let (state, times) = (self.state.lock(), status.recent_round_trip_times);
-                    let is_overloaded = status.gauges.cpu_permille >= SATURATED_CPU_PERMILLE
-                        || (state.loads.get(&replica.node_id))
-                            .is_some_and(|load| load.overdue_read_count > 0);
-                    (!status.is_down).then(|| match is_overloaded {
-                        true => MIN_STALL_DELAY,
-                        false => {
-                            (state.costs).estimate_cost(replica.node_id, times, Instant::now())
+                    let (costs, times) = (&self.state.lock().costs, status.recent_round_trip_times);
+                    (!status.is_down).then(|| match status.gauges.cpu_permille {
+                        SATURATED_CPU_PERMILLE.. => MIN_STALL_DELAY,
+                        _ => {
+                            costs.estimate_cost(replica.node_id, times, Instant::now())
                                 * HEDGE_COST_FACTOR
                         }
                     })
@@ -210,20 +202,15 @@ impl ReadRouter {
 
     /// Counts a read toward the load of `node_id` until the result is dropped.
     pub fn track_read(&self, node_id: NodeId) -> PendingRead<'_> {
-        self.increment_read_count(node_id, |load| &mut load.pending_read_count)
-    }
-
-    /// Marks a read of `node_id` as overdue until the result is dropped.
-    pub fn track_overdue_read(&self, node_id: NodeId) -> PendingRead<'_> {
-        self.increment_read_count(node_id, |load| &mut load.overdue_read_count)
-    }
-
-    fn increment_read_count(&self, node_id: NodeId, get_count: GetReadCount) -> PendingRead<'_> {
-        *get_count(self.state.lock().loads.entry(node_id).or_default()) += 1;
+        self.state
+            .lock()
+            .loads
+            .entry(node_id)
+            .or_default()
+            .pending_read_count += 1;
         PendingRead {
             router: self,
             node_id,
-            get_count,
         }
     }
 
@@ -277,12 +264,9 @@ impl ReadRouter {
     }
 }
 
-type GetReadCount = fn(&mut NodeLoad) -> &mut u32;
-
 pub struct PendingRead<'a> {
     router: &'a ReadRouter,
     node_id: NodeId,
-    get_count: GetReadCount,
 }
 
 impl Drop for PendingRead<'_> {
@@ -292,8 +276,8 @@ impl Drop for PendingRead<'_> {
             .loads
             .get_mut(&self.node_id)
             .expect("a pending read has an entry");
-        *(self.get_count)(load) -= 1;
-        if load.pending_read_count + load.overdue_read_count == 0 && !load.is_penalized() {
+        load.pending_read_count -= 1;
+        if load.pending_read_count == 0 && !load.is_penalized() {
             state.loads.remove(&self.node_id);
         }
     }

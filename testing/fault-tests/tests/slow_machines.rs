@@ -194,36 +194,3 @@ fn delayed_part_is_not_repeated_on_saturated_replicas_before_it_stalls() {
         tokio::select! { biased; () = searches => {}, () = saturate_hosts => {} }
     });
 }
-
-/// The overload ends before a heartbeat or a response could report it.
-#[test]
-fn short_overload_of_all_replicas_causes_few_hedges() {
-    const SEARCH_COUNT: u32 = 30;
-    run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation, 6).await;
-        let workload = Workload::create_collection(&cluster, "products", 2, 3).await;
-        simulation.get_network().set_latency_ms(1..=1);
-        let hosts = cluster.list_hosts();
-        sleep(WARMUP_DURATION).await;
-        // These fill the budget of hedges.
-        for _ in 0..700 {
-            workload.search_neighbors(&hosts[0], 10).await.unwrap();
-        }
-        let holds = Vec::from_iter(
-            (hosts.iter()).map(|host| host.machine.get_failpoints().hold_failpoint(PART_FAILPOINT)),
-        );
-        let interval = Duration::from_millis(10);
-        let searches = join_all((0..SEARCH_COUNT).map(async |index| {
-            sleep(interval * index).await;
-            workload.search_neighbors(&hosts[0], 10).await.unwrap();
-        }));
-        let end_overload = async {
-            sleep(interval * (SEARCH_COUNT + 10)).await;
-            Vec::from_iter(holds.into_iter().map(|hold| hold.get_hit_count() as u32))
-        };
-        let (_, part_counts) = tokio::join!(searches, end_overload);
-        // A search has two parts, and each has two other replicas.
-        let hedge_count = part_counts.iter().sum::<u32>() - 2 * SEARCH_COUNT;
-        assert!(hedge_count <= 8, "{hedge_count} hedges in {part_counts:?}");
-    });
-}
