@@ -20,7 +20,7 @@ was wrong, and recall was 0.994 to 0.995. CPU is the mean of the nodes before th
 | | The same, routing without part costs | 67% | 10.9 | **11.7** | **7.11** | 8 | 79% | 139 |
 | 2,679 | `96e594bd`, with switches of the routing | 80% | 23.7 | **8.06** | **3.09** | 10 | 65% | 170 |
 
-The first three rows had one machine, and the others a second one. The capacity trials chose 2,186 searches/s as 60%, and 2,679 as 80%, so 2,511 is 75%.
+The first three rows had one machine, and the others a second one. In the sixth, the collection change came 3 s later. The capacity trials chose 2,186 searches/s as 60%, and 2,679 as 80%, so 2,511 is 75%.
 
 **No regression showed: both releases have a cliff between 60% and 75% of the capacity.** From a CPU use of 80%, the sources also have too little idle time for the copies. The run with 15.2
 had that pattern: a high steady p99, and half the bandwidth. Its records no longer exist, so it is unknown whether its trials overestimated the capacity, or its host became slower after them.
