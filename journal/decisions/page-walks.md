@@ -67,6 +67,8 @@ Only the ranges of the 35% and 6% filters do not overlap. The result is three to
 - Postings in list order for rare keys. They would read a twentieth of the lines of a column of 1%, and take 4 to 8 bytes per point and field.
 - More lists for 20 million points in one shard. The growth of the time from 2 million, 4.9 times against a goal of 2.5, was not measured again.
 
+Most of these prefetch loops were [later replaced](scan-of-a-part.md), because another CPU drops their prefetches.
+
 ## The benchmark
 
 The writes of 30 minutes take 25 s, which left 0.4% of the entries changed and a delta without columns, as in a bulk load. At the real rate, at most 0.05% are changed. The benchmark now waits
