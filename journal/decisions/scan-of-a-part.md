@@ -69,8 +69,8 @@ That includes planning and calibration, and other changes of the same period. Tw
 ## What stands in the way
 
 - **The goal for 25 million points is missed by 4 to 10 times.** At a budget of 800, an unfiltered part reads 65,000 codes, which take 0.8 ms at 12 ns per line. Only fewer codes can reach 0.15 ms.
-- **The difficulty of queries gained nothing at that size.** With it, a budget of 400 took 1,570 µs at a recall@1 of 0.905 to 0.973. Without it, 800 took 1,528 at 0.913 to 0.978. Queries that need more than the 32,768 lists of a plan
-  rank them in every part, in 28 to 53 ms. Their share of the mean was not separated.
+- **The difficulty of queries gained nothing at that size.** With it, a budget of 400 took 1,570 µs at a recall@1 of 0.905 to 0.973. Without it, 800 took 1,528 at 0.913 to 0.978. Queries that needed more than the 32,768 lists of a plan
+  ranked them in every part, in 28 to 53 ms. Their share of the mean was not separated. The difficulty now extends a first round to at most seven eighths of a plan. **The time and the recall with that limit were not measured.**
 - **The 0.1% filter on small shards** tests 1,250 rows of a brand in the price index, each in another line and with a page walk for every fifth: about 25 µs per shard. Intersecting the postings would take an estimated 20.
   A column of one byte per row, in row order, would take an estimated 12. Neither was built.
 - **Centroids.** A part scores 60 to 250 exactly, at 9 lines each. The coordinator knows about 70 of those scores, but sending them adds 280 bytes to each part.

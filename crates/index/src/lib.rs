@@ -32,9 +32,9 @@ pub use kernels::{MultiQuery, compute_max_sim, compute_score, normalize_vector};
 pub use partitioned::PartitionedPostings;
 pub use search::{
     AbandonReason, AllowedRows, Candidate, CandidateRequest, FilteredRows, LazyFilter,
-    PointIdLookup, Postings, ProbePlan, ReleasedProbePlan, ScoreEstimate, ScoreScale, SearchScope,
-    ShardPostings, choose_next_round, compute_scan_effort, count_planned_lists, find_candidates,
-    get_row_as_id, try_find_candidates,
+    MAX_PLANNED_LIST_COUNT, PointIdLookup, Postings, ProbePlan, ReleasedProbePlan, ScoreEstimate,
+    ScoreScale, SearchScope, ShardPostings, choose_next_round, compute_scan_effort,
+    count_planned_lists, find_candidates, get_row_as_id, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

@@ -3,12 +3,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use liveshard_index::MAX_PLANNED_LIST_COUNT;
 use liveshard_model::{ContentHash, ProbeRound};
 use liveshard_query::{PlanUsage, SearchRequest};
 use parking_lot::Mutex;
-
-/// These take about 35 kB, and 8 ms to rank. A filter of 0.1% among 2 billion points needs half as many.
-pub(crate) const MAX_PLANNED_LIST_COUNT: usize = 32_768;
 
 /// The cost of ranking one list, and that of starting a ranking.
 const RANKED_LIST_COST_NS: f32 = 250.0;

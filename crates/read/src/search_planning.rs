@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liveshard_index::{ScoreScale, count_planned_lists};
+use liveshard_index::{MAX_PLANNED_LIST_COUNT, ScoreScale, count_planned_lists};
 use liveshard_model::{
     ClusterVersion, Condition, Distance, FieldType, Filter, PayloadSchema, Predicate, ProbeBudget,
     ProbeRound, Result, SearchEffort, Vector,
@@ -17,7 +17,7 @@ use liveshard_shard_map::Collection;
 use liveshard_storage::StoredCodebook;
 
 use crate::{
-    plan_lengths::{MAX_PLANNED_LIST_COUNT, PlanLengths, SearchClass},
+    plan_lengths::{PlanLengths, SearchClass},
     query_executor::QueryExecutor,
     shard_groups::has_group_count,
 };

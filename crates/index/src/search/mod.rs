@@ -30,8 +30,10 @@ pub use effort::Effort;
 use list_ranking::ListRanking;
 pub use plan::ProbePlan;
 use pool::Pool;
+pub use probe::{
+    MAX_PLANNED_LIST_COUNT, choose_next_round, compute_scan_effort, count_planned_lists,
+};
 use probe::{ProbeOutcome, Prober};
-pub use probe::{choose_next_round, compute_scan_effort, count_planned_lists};
 pub use released::ReleasedProbePlan;
 use scanner::Scanner;
 

@@ -18,7 +18,7 @@ use crate::centroids::{ListId, ScoredList};
 use crate::ranking::ListRanker;
 pub use displaced::CodeBudget;
 use planned::MAX_CONVERGING_CODE_COUNT;
-pub use planned::{choose_next_round, count_planned_lists};
+pub use planned::{MAX_PLANNED_LIST_COUNT, choose_next_round, count_planned_lists};
 
 const MIN_PROBE_COUNT: usize = 8;
 

@@ -49,8 +49,6 @@ use support::split_range;
 use training::train_on_ids;
 
 const QUERY_COUNT: usize = 1000;
-/// The longest plan of a coordinator. A search that needs more lists ranks them in the measured part.
-const PLANNED_LIST_COUNT: usize = 32_768;
 /// Within this time, an idle shard merges its deltas and updates its columns.
 const COLUMN_UPDATE_DELAY: Duration = Duration::from_secs(32);
 
@@ -199,7 +197,7 @@ async fn main() -> Result<()> {
         (vectors.par_chunks(PARAMS.dimension).zip(neighbors)).map(|(vector, neighbors)| {
             let plan = (codebook.get_codebook()).plan_list_count(
                 vector,
-                PLANNED_LIST_COUNT,
+                liveshard_index::MAX_PLANNED_LIST_COUNT,
                 liveshard_model::ClusterVersion::LATEST,
             );
             Query {

@@ -17,6 +17,13 @@ const BUDGET_LIMIT: usize = 10;
 /// grows with this power of that depth.
 const DEPTH_EXPONENT: f32 = 0.42;
 
+/// The longest plan of a coordinator. These lists take about 35 kB, and 8 ms to rank. Each group that needs
+/// more ranks them again. A filter of 0.1% among 2 billion points needs half as many.
+pub const MAX_PLANNED_LIST_COUNT: usize = 32_768;
+/// The difficulty of a query extends a first round to at most this many lists. The rest of the longest
+/// plan is for the lists that an overestimated selectivity adds.
+const MAX_DIFFICULT_LIST_COUNT: usize = MAX_PLANNED_LIST_COUNT / 8 * 7;
+
 /// Multiplies the lists of a hard query.
 const HARD_QUERY_FACTOR: f32 = 8.0;
 
@@ -64,6 +71,11 @@ const MAX_ORDINARY_DISTANCE_RATIO: f32 = 1.5;
 pub fn count_planned_lists(base_count: f32, limit: usize, selectivity: f32) -> usize {
     let depth_ratio = limit.max(BUDGET_LIMIT) as f32 / BUDGET_LIMIT as f32 / selectivity;
     MIN_STEP_LIST_COUNT.max((base_count * depth_ratio.powf(DEPTH_EXPONENT)).ceil() as usize)
+}
+
+/// Returns the part of `difficulty` that applies to a first round, which has `list_count` lists without it.
+fn limit_difficulty(difficulty: f32, list_count: usize) -> f32 {
+    difficulty.min((MAX_DIFFICULT_LIST_COUNT as f32 / list_count as f32).max(1.0))
 }
 
 /// Returns the matching codes in the lists of `count_planned_lists`.
@@ -256,7 +268,11 @@ impl Prober<'_, '_> {
         }
         let list_count = self.scanner.codebook.get_list_count();
         let entries_per_list = self.get_entries_per_list();
-        let difficulty = self.compute_difficulty().unwrap_or(1.0);
+        let first_base_count = budget.list_count as f32 * effort_factor;
+        let difficulty = limit_difficulty(
+            self.compute_difficulty().unwrap_or(1.0),
+            count_planned_lists(first_base_count, merged_limit, selectivity),
+        );
         let base_count = self.count_base_lists(budget, difficulty, effort_factor, row_share);
         let max_step_count = self.count_step_lists();
 
@@ -368,6 +384,36 @@ impl Prober<'_, '_> {
         if probe_count < self.scanner.codebook.get_list_count() {
             self.scanner.pool.late_probes = late_probes;
             self.scanner.pool.is_distant = is_distant(self);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn difficulty_extends_no_first_round_beyond_the_longest_plan() {
+        for budget in [85.0, 400.0, 800.0, 4000.0] {
+            for (selectivity, difficulty) in
+                [1.0, 0.01, 0.001].into_iter().flat_map(|selectivity| {
+                    [0.4, 1.0, 3.0, 32.0].map(|difficulty| (selectivity, difficulty))
+                })
+            {
+                let count_lists = |factor| count_planned_lists(factor * budget, 10, selectivity);
+                let ordinary_count = count_lists(1.0);
+                let actual = count_lists(limit_difficulty(difficulty, ordinary_count));
+                let case = format!("budget {budget}, {selectivity}, difficulty {difficulty}");
+                assert!(
+                    actual <= MAX_PLANNED_LIST_COUNT.max(ordinary_count),
+                    "{case}"
+                );
+                let expected = count_lists(difficulty);
+                match expected <= MAX_DIFFICULT_LIST_COUNT.max(ordinary_count) {
+                    true => assert_eq!(actual, expected, "{case}"),
+                    false => assert!(actual >= ordinary_count.max(28_000), "{case}"),
+                }
+            }
         }
     }
 }
