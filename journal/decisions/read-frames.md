@@ -70,7 +70,7 @@ of the writes and of the idle cost, against 10 to 13 µs for the prototype's mes
 **Decision: no delegation.** Capacity is defined by a p99 under 50 ms, which it breaks on `wide`. Without it, `wide` serves about 13% fewer searches per
 CPU-second than `5c8f7df`, at about 60% of its p99. At the retailer's 667 searches/s per coordinator, frames should fill without it; that was not measured.
 The code is in the commit "Delegate wide searches so that they fill frames", which "Remove delegation again" reverts.
-[A later version](search-delegation.md#the-second-design) corrected the flush interval, and restored delegation.
+[A later version](search-delegation.md#the-second-design) corrected the flush interval, and restored delegation. [The third design](search-delegation.md#the-third-design-searches-of-40-nodes) has the present interval.
 
 Covers of fewer than eight nodes use neither mechanism. `5c8f7df` against the same candidate, with p99 ranges:
 

@@ -63,3 +63,15 @@ a latency of 70 ms without a queue and a client timeout of 2 s gave this after 1
 
 The last column was measured with the rule disabled. It was not chosen: on those machines a search takes 100 to 200 ms without any queue, so 960 pending searches would cap the rate at 5,000 to 10,000/s.
 The lowest limits of 120 coordinators thus still admit 3,840 requests, and with a capacity of 1,000/s, 14% of the capacity is lost to timeouts.
+
+## Refusals below the capacity
+
+At 20,000 searches/s, each of 120 nodes receives 167, so a limit of 32 refuses from a latency of 190 ms. [Batching](search-delegation.md#the-third-design-searches-of-40-nodes) alone takes most of that.
+
+| Change | Reason | Refusals in its unit test, before and after |
+| --- | --- | --- |
+| No overload before the latency has reached 400 ms, or the clients' timeout | Routing and delegation need a few seconds to leave a machine that has slowed down. | 186 of 7,200, and 0 |
+| The limit allows for three standard deviations of the pending count | With the first change, 120 machines still refused 3% to 4% at limits of 32 to 40, while no replica set had a queue. Each refusal renews the backlog. | 260 of 3,500, and 0 |
+| A lowest limit of 128 (rejected) | On those machines, the throughput fell to 13,000 to 18,000/s at a p50 of 1.6 s, because delegation then ended. It would also lengthen the queues of slower clusters. | |
+
+The second change was not measured on machines. The cost of the first is that a slight overload reaches 400 ms once before it is limited.

@@ -125,3 +125,83 @@ With the thresholds lowered so that clusters of three to six nodes delegate sear
 - **One round instead of two.** Each node would read about five vectors and records for its likely hits. By calculation that costs more than ten rescoring parts in frames.
 - **Fewer idle heartbeats.** They are 4% of the 36 processes under load, and 0.3% of 120 machines with 8 vCPUs. A longer interval would detect idle peers later.
 - **One wakeup per phase** instead of one per response. Polling the parts is about 3% of a search, and failures would be noticed later.
+
+## The third design: searches of 40 nodes
+
+On 120 machines of 4 vCPUs, the 53 parts of a search cost 105 packets. A coordinator got 25 to 170 searches/s, and searches of over 20 nodes were [not delegated](slow-machines.md).
+The weakest replica set decided the capacity while the median machine had 1.4 idle cores, and coordination is the only work that can leave that set.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How many delegates? | One per 12,000 first-round parts per second, so 300 searches/s and about 35 MB/s each. | The bounds of 20 nodes per search and of three nodes per delegate. |
+| Which nodes? | A fixed order, from the fewest shards. Senders fill the delegates in that order, so each uses one or two. | The rotation. It gave each starved machine a turn, and equalized a load that no queue sees. |
+| A busy node | Heartbeats carry the utilization of the foreground threads. Each sender integrates it into a weight, above the larger of 60% and the mean plus 5 points. | A weight in proportion to the idle time: every node keeps a small share, whose frames stay empty. Not built. |
+| A slow node | No share from twice the median round trip plus 4 ms. It forwards by the same shares, which replaces its comparison with four others. | Three times plus 10 ms, as for leaders. Machines that lost 1 to 2 cores stayed delegates. |
+| The flush interval | 4 ms plus 0.2 ms per peer, or a quarter of the first round, up to 25 ms. | 1 ms per read in flight, and 0.6 times the mean part, which one saturated set of 40 hardly changes. |
+| A step in the load | The rate's window restarts when 16 searches arrive at 2.5 times its rate. At most four hedges of delegates run per node. | |
+| Planning | On the delegate, so that it leaves a busy node too. | On the receiving node. Not built. |
+| The second round | Waits for the flush, and shares the frames of first rounds. | Sending it at once, which costs 26 packets by calculation. Not built. |
+
+### On 120 machines
+
+One binary switched between settings. About 15% of the machines were starved, and their speeds drifted. Each cell is **one window of 6 s**. Recall@10 was 0.986, and no answer was wrong.
+No search failed at 3,000/s, and every row has refusals at 22,000/s. Packets are those of all traffic.
+
+| Setting | 3,000/s: p50, p99 in ms | Packets per search | Successes of 22,000/s |
+| --- | --- | --- | --- |
+| No delegates and no weights | 45, 153 | 174 | 17,405 |
+| **300 searches/s per delegate, flushes from 12 ms** | 56, 119 | 87, and 73 at 4,000/s | 21,150 |
+| Flushes from 8 ms | 64, 150 | 95 | 18,852 |
+| Flushes from 20 to 40 ms | 74, 482 | 74 | 20,357 |
+| 200 searches/s per delegate | 61, 150 | 100 | 21,388 |
+| 500 searches/s per delegate, weights from 75% | 65, 132 | 69 | 17,096 |
+
+The chosen setting had 69 and 163 ms in an earlier window, and 17,449 successes of 20,000/s, so the drift is as large as most differences. It served 16,000/s without errors. The run showed three faults, whose fixes are tested only in the simulator:
+
+- **Delegation ended when the latency rose.** Saturated nodes then coordinated 50 to 60 searches/s again. Presumably delegates declined beyond 128 pending searches, which 300 searches/s reach at 430 ms.
+  That limit now grows with the latency, and a declined search goes to the next delegate.
+- Starved machines coordinated 100 to 250 searches/s, hence the stricter bound on round trips.
+- [Admission](read-queue-wait.md#refusals-below-the-capacity) refused 3% to 4% while no replica set had a queue.
+
+### In the simulator
+
+The ignored test in `testing/fault-tests/tests/search_capacity.rs` gives each machine a queue, with costs for parts, coordination and packets. One machine in twenty has 40% of the speed. It has no limit on bytes, and no pauses.
+With 120 nodes and 4,000 searches/s, in the third or fourth second of one run each, on successive commits:
+
+| Variant | Packets of parts and barriers per search | p50, p99 in ms |
+| --- | --- | --- |
+| No delegates | 131 | 21, 47 |
+| Delegates, with the earlier floor of the flush interval | 113 | 30, 71 |
+| Delegates, and flushes from 12 ms | 57 | 48, 75 |
+| The same, without the early responses of half-finished frames, and with weights from 80% | 55 | 49, 78 |
+| The final design, with [paced barriers](control-packets.md) | 43 | 49, 77 |
+
+Wrong guess: that delegates alone would fill the frames. With four reads in flight they flushed every 4 to 5 ms. Those packets raised their utilization, so the weights spread the searches over 23 nodes instead of 13.
+
+45 nodes with the flush interval and the rate per delegate of 120, after a step from 1,000 to 7,500 searches/s, which is about their capacity. Each row is one run of 6 s, before the three fixes above.
+
+| Variant | Refusals | p50 in the last second, ms |
+| --- | --- | --- |
+| No delegates and no weights | 974, rising | 402 |
+| Delegates without weights | 279 | 287 |
+| Weights without delegates | 0 | 57 |
+| Both | 5,121 | 118 |
+| Both, with twice the gain of the weights | 0 | 62 |
+| Both, with a flush interval that ignores the first round | 6,957 | 84 |
+| Both, without the restart of the rate's window | 4,795 | 97 |
+| Both, and no node declines by its own weight | 3,238 | 160 |
+
+These runs are chaotic: on an earlier commit, both together refused nothing, and weights alone 11,272. They suggest that the backlog persists without weights, and that a step to the capacity is not absorbed reliably.
+Declining by the own weight gained nothing. "Delegate searches of any width, to nodes with idle CPU time" has it, and "Keep searches on their delegates while all searches are slow" removes it.
+
+36 processes with 19 shards and 60,000 points served 121 and 126 searches per CPU-second at 1,000/s, against 123 and 125 before. The machine's load average was over 100, so their latencies are
+meaningless, and a third run of each build collapsed.
+
+### What remains
+
+- **Batching costs 10 to 25 ms of the median latency.** Each round waits for a flush, and a rescoring part's response waits for the barrier of its frame's scans.
+- **Overload lowers the throughput in the simulator.** With the final design, 45 nodes served 7,000/s without errors, but only 4,800 to 6,000 of 12,000, and refusals lasted for three more seconds at 7,000/s.
+  A run before the three fixes served 6,500 to 8,100; the cause of the difference was not isolated. The busiest nodes coordinated almost nothing. One of them had about all scans of its replica set while the median
+  utilization was 42%, so the delegates had presumably moved their covers together.
+- The weights need one to three seconds, in which a step to the capacity builds a backlog. Twice the gain was not tried on machines, where heartbeats are up to 1.2 s apart.
+- Every node assumes that the others have its own search rate. With few nodes that have clients, there are more delegates than necessary.

@@ -56,7 +56,7 @@ the movement of the covers after each switch: without switching, 12,000 searches
 
 The weights therefore now end between 12% and 30% instead of 40% and 75%, and early hedges at 20% instead of 50%. That should keep the rules of the light load and the earlier ones at 10,000/s, but **was not measured**.
 
-Forwarding and delegates were within the noise of the latency. With a third of the bytes of the first run, delegates saved 28% of the CPU time, so the bound of 20 nodes may now be too low.
+Forwarding and delegates were within the noise of the latency. With a third of the bytes of the first run, delegates saved 28% of the CPU time, so the bound of 20 nodes may now be too low. [It was later removed](search-delegation.md#the-third-design-searches-of-40-nodes).
 
 ## What remains
 
