@@ -95,6 +95,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Publishing shard maps and tables: RCU, epochs or reference counts](decisions/publishing-shard-tables.md)
 - [Qdrant's test suites](decisions/qdrant-test-suites.md)
 - [Lists by the difficulty of a query, and a calibration from one curve](decisions/query-difficulty.md)
+- [The rack replacement that seemed to have regressed](decisions/rack-cutover-overload.md)
 - [Replacing a rack under load](decisions/rack-replacement.md)
 - [An own Raft core instead of openraft](decisions/raft-core.md)
 - [The read barrier](decisions/read-barrier.md)
@@ -118,6 +119,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Retraining a large collection](decisions/retraining-large-collections.md)
 - [Retries](decisions/retries.md)
 - [One row of the retailer's cluster](decisions/row-of-machines.md)
+- [The CPU time of one part's scan](decisions/scan-of-a-part.md)
 - [Lowering the cost of a search](decisions/search-cost.md)
 - [Delegating wide searches](decisions/search-delegation.md)
 - [The cost of a wide search outside its scans](decisions/search-overhead.md)

@@ -86,3 +86,7 @@ four machines at a time. Cells are the successful searches of 15,000 offered per
 | Two, in one set | 13,341; 13,720; 14,513 |
 
 That is 3% to 11% less, but **only a lower bound of the loss**: the intact cluster had 1.1 idle cores per machine, as at the saturation of 120, and was offered no more. Right after `green`, it served 12,000/s, and only 10,500/s of 18,000 and of 26,000. That was not traced.
+
+## Third run
+
+How does the finished code compare with 0.4.0 on the same machines, does it hold its highest rate for 60 s, and does it survive the loss of a node and of a rack at 60% of that rate?
