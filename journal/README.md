@@ -359,6 +359,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [A filtered pass failed while points were added](bugs/migration/filtered-pass-failed-beside-insertions.md)
 - [A filtered pass unlocked an unequal copy](bugs/migration/filtered-pass-unlocked-an-unequal-copy.md)
+- [An interrupted pass allowed a plain `--unlock` of a filtered copy](bugs/migration/interrupted-pass-allowed-a-plain-unlock.md)
 - [`migrate` wrote to Qdrant, and compared it with itself](bugs/migration/migration-did-not-identify-servers.md)
 - [A source in strict mode could not be migrated](bugs/migration/migration-from-strict-mode.md)
 - [`migrate` ignored `--shards` for an existing target](bugs/migration/migration-ignored-shard-count.md)

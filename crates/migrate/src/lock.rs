@@ -30,13 +30,13 @@ pub async fn check_lock_support(target: &RemoteCollection) -> Result<()> {
     Ok(())
 }
 
-/// Fails if `target` is locked, and its last pass has compared only the matches of a filter.
+/// Fails if `target` is locked, and no full pass has succeeded since a filtered one.
 pub async fn check_unfiltered_copy(target: &RemoteCollection) -> Result<()> {
     ensure!(
         target.fetch_lock().await?.is_none()
             || !Marker::from_info(&target.fetch_info().await?)
                 .is_some_and(|marker| marker.is_filtered_copy),
-        "the last pass has compared only the matches of its --filter, so {:?} may lack other changes of the \
+        "the last successful pass has compared only the matches of its --filter, so {:?} may lack other changes of the \
          source. Repeat that pass without --keep-lock, which compares all points and unlocks the target, \
          or add --accept-data-loss",
         target.get_location()

@@ -25,7 +25,7 @@ pub struct Marker {
     /// has replaced without a gap. The target then has no write of another client.
     #[serde(default)]
     pub verified_tokens: Vec<MigrationToken>,
-    /// The last pass has ended after comparing only the matches of its filter.
+    /// A pass has ended after comparing only the matches of its filter, and no full pass has succeeded since.
     #[serde(default)]
     pub is_filtered_copy: bool,
 }

@@ -71,7 +71,8 @@ impl PassState {
             is_partial_copy,
             index_versions: vec![collect_index_schemas(target_info)],
             verified_tokens: Vec::new(),
-            is_filtered_copy: false,
+            is_filtered_copy: Marker::from_info(target_info)
+                .is_some_and(|marker| marker.is_filtered_copy),
         }
     }
 

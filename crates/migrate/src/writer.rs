@@ -295,10 +295,10 @@ impl Migration {
         let mut state = writer.state.lock().await;
         Marker::update_in_target(target, state.pass_id, |marker| {
             (marker.pass_id, marker.digest) = (None, state.digest);
-            marker.is_filtered_copy = is_filtered;
             // No filter selects what an incomplete full pass has missed.
             if is_filtered || state.summary.check_completeness().is_ok() {
                 marker.verified_tokens = vec![target.get_token()];
+                marker.is_filtered_copy = is_filtered;
             }
         })
         .await?;

@@ -140,6 +140,25 @@ async fn unlock_after_a_filtered_pass_needs_consent_or_a_comparison_of_all_point
     }
 }
 
+#[tokio::test]
+async fn unlock_needs_consent_after_an_interrupted_pass_that_follows_a_filtered_one() {
+    for has_filter in [true, false] {
+        let harness = Harness::start_cluster(1).await;
+        let (full_command, filtered_command) = copy_and_keep_lock(&harness).await;
+        upsert_source_points(&harness, [20], 0).await;
+        let command = format!("{filtered_command} --keep-lock");
+        assert_eq!(run_pass(&harness, &command).await, [0, 0, 0, 0]);
+        let target_url = start_proxy(harness.get_url(), |body| body["points"][0]["id"] != 20).await;
+        let command = match has_filter {
+            true => filtered_command,
+            false => full_command,
+        };
+        (harness.assert_command_fails(&format!("{command} --url {target_url}"), "--unlock")).await;
+        (harness.assert_command_fails(UNLOCK_COMMAND, "--accept-data-loss")).await;
+        assert_target_is_locked(&harness).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn match_that_is_inserted_after_the_scan_is_copied() {
     let harness = Harness::start_cluster(1).await;
