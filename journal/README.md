@@ -219,6 +219,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [One lost response or unreadable summary failed backups](bugs/backups/one-store-fault-failed-backups.md)
 - [An overlong backup name was reported as a failure of the store](bugs/backups/overlong-backup-name.md)
 - [A collection's own backup skipped the check of its indexes](bugs/backups/own-backup-with-conflicting-index.md)
+- [A paused machine dated writes too early](bugs/backups/paused-machine-dated-writes-too-early.md)
 - [A retention that was raised during a backup did not stop the expiry](bugs/backups/raised-retention-was-ignored.md)
 - [A restore erased writes that were acknowledged after a recovery of its shard](bugs/backups/recovery-during-restore.md)
 - [A rejected write blocked a shard restore](bugs/backups/rejected-write-blocked-restore.md)

@@ -294,6 +294,23 @@ impl ClusterClock {
         })
     }
 
+    /// Returns the time that a leader adds to a command of the collection, without waiting or sending. It is
+    /// `None` without recent samples, below cluster version 5, and wherever `read_stamp_time` is.
+    pub fn try_read_leader_time(
+        &self,
+        map: &ShardMap,
+        collection_id: CollectionId,
+    ) -> Option<Duration> {
+        map.find_backup_schedule(collection_id)?;
+        let local_sample = self.sample_local_clock();
+        if self.membership.runtime.get_cluster_version() < ClusterVersion::V5
+            || self.find_round_age(local_sample)? >= MAX_ROUND_AGE
+        {
+            return None;
+        }
+        Some(self.compute_time(local_sample).ok()?.unix_time)
+    }
+
     async fn read_time_or_tie(self: &Arc<Self>) -> Result<Result<ClusterTime, Tie>> {
         loop {
             match self.compute_time(self.wait_for_samples().await?) {

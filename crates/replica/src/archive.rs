@@ -103,12 +103,35 @@ pub enum CommandStamp {
     Config(Tagged<Box<ConfigRecord>>),
     /// Since cluster version 5. The cluster's time was unknown, so the command ends the shard's chain.
     Undated,
+    /// Since cluster version 5. It follows the coordinator's stamp, and raises its time to that of the
+    /// proposal. A coordinator whose clocks have stopped during a pause is behind until its next round.
+    LeaderTime(Duration),
 }
 
 impl CommandStamp {
+    /// Returns the coordinator's stamp, with the later of both times.
+    fn from_suffix(mut suffix: &[u8]) -> postcard::Result<Option<Self>> {
+        let mut stamp = None;
+        while !suffix.is_empty() {
+            let (next_stamp, remainder) = postcard::take_from_bytes(suffix)?;
+            match (&mut stamp, next_stamp) {
+                (Some(Self::Time(time)), Self::LeaderTime(leader_time)) => {
+                    *time = leader_time.max(*time);
+                }
+                (Some(Self::Config(Tagged(record))), Self::LeaderTime(leader_time)) => {
+                    record.time = leader_time.max(record.time);
+                }
+                (_, Self::LeaderTime(_)) => {}
+                (_, next_stamp) => stamp = Some(next_stamp),
+            }
+            suffix = remainder;
+        }
+        Ok(stamp)
+    }
+
     pub fn get_time(&self) -> Option<Duration> {
         match self {
-            Self::Time(time) => Some(*time),
+            Self::Time(time) | Self::LeaderTime(time) => Some(*time),
             Self::Config(Tagged(record)) => Some(record.time),
             Self::Undated => None,
         }
@@ -171,8 +194,13 @@ impl ShardCommand {
         bytes: &[u8],
     ) -> postcard::Result<(Self, Option<CommandStamp>)> {
         let (command, suffix) = postcard::take_from_bytes(bytes)?;
-        let stamp = (!suffix.is_empty()).then(|| postcard::from_bytes(suffix));
-        Ok((command, stamp.transpose()?))
+        Ok((command, CommandStamp::from_suffix(suffix)?))
+    }
+
+    /// Returns the encoded `command`, followed by a `CommandStamp::LeaderTime`.
+    pub fn append_leader_time(command: &[u8], time: Duration) -> Bytes {
+        let stamp = encode_value(&CommandStamp::LeaderTime(time));
+        [command, &stamp].concat().into()
     }
 }
 

@@ -124,12 +124,14 @@ pub(crate) async fn propose_locally(
     if let Some(memory) = memory {
         memory.set_byte_count(COPIES_PER_LOGGED_COMMAND * cost.command_bytes);
     }
+    let leader_time = (server.cluster.get_clock())
+        .try_read_leader_time(&server.cluster.load_map(), replica.get_key().collection_id);
+    let command = match leader_time {
+        Some(time) => ShardCommand::append_leader_time(&proposal.command, time),
+        None => proposal.command.clone(),
+    };
     let output = replica
-        .propose_command(
-            proposal.request_id,
-            proposal.command.clone(),
-            proposal.is_growth,
-        )
+        .propose_command(proposal.request_id, command, proposal.is_growth)
         .await?;
     if let Some((slot, _memtable_admission)) = admission {
         slot.complete_write();

@@ -127,6 +127,7 @@ fn archive_changes_and_stamps_have_their_golden_bytes() {
         CommandStamp::Time(time),
         CommandStamp::Config(Tagged(record.into())),
         CommandStamp::Undated,
+        CommandStamp::LeaderTime(time),
     ]);
 }
 

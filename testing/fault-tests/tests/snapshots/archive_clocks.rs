@@ -61,6 +61,38 @@ fn one_wrong_clock_changes_no_restore() {
     }
 }
 
+/// The simulator cannot stop one monotonic clock. Instead all other clocks advance by less than a jump,
+/// and every node but the coordinator samples them.
+#[test]
+fn leader_corrects_the_time_of_a_coordinator_whose_clocks_have_stopped() {
+    run_simulation(1, async |simulation| {
+        const PAUSE_MS: i64 = 4000;
+        let fixture = Fixture::start(&simulation, 5, 100).await;
+        fixture.cluster.set_replication_factor(SOURCE, 1).await;
+        fixture.cluster.wait_for_convergence().await;
+        let mut hosts = fixture.cluster.list_hosts();
+        set_schedule(&hosts[0], Some(DAILY_POLICY)).await.unwrap();
+        let shards = fixture.cluster.get_collection(SOURCE).shards.clone();
+        let has_no_replica =
+            |host: &Host| (shards.iter()).all(|shard| host.find_replica(shard.key).is_none());
+        let coordinator = hosts.remove(hosts.iter().rposition(has_no_replica).unwrap());
+        let mut state = fixture.upsert_and_save(&coordinator, 0..40, 1).await;
+        for host in &hosts {
+            host.machine.set_clock_offset_ms(PAUSE_MS);
+        }
+        for host in &hosts {
+            restore_to_time(host, Some(Duration::ZERO))
+                .await
+                .unwrap_err();
+        }
+        state.time += Duration::from_millis(PAUSE_MS as u64 / 2);
+        fixture.upsert_and_save(&coordinator, 0..40, 2).await;
+        coordinator.machine.set_clock_offset_ms(PAUSE_MS);
+        sleep(ARCHIVE_DELAY).await;
+        fixture.check_restore(&state).await;
+    });
+}
+
 /// Restarts only the hosts 0 and 1, in that order, and gives host 0 a wrong clock.
 async fn restart_with_tied_clocks(fixture: &Fixture, offset_ms: i64) {
     let hosts = fixture.cluster.list_hosts();
