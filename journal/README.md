@@ -192,6 +192,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A copy of a cluster changed the original's restores, and expired its backups](bugs/backups/copied-cluster-forked-the-archive.md)
 - [Only a restore found a corrupt segment](bugs/backups/corrupt-segment-was-not-detected.md)
 - [A damaged backup failed restores that an intact one covered](bugs/backups/damaged-backup-hid-an-intact-one.md)
+- [A deletion beside tied clocks hid the last writes from `latest`](bugs/backups/deletion-beside-tied-clocks.md)
 - [The deletion of a collection with many shards lost its last writes](bugs/backups/deletion-outran-the-archive.md)
 - [A drain ignored a running restore, and its removal aborted it](bugs/backups/drains-during-restores.md)
 - [A backup that failed while it stored its plan was never deleted](bugs/backups/failed-backup-stayed-incomplete.md)

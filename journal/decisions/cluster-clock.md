@@ -54,7 +54,7 @@ must still succeed. Only the last option was built.
   per round would give only the older clock a vote. That follows from reading: the test's drift is faster.
 - One timed-out call makes a tie of three clocks. Reads therefore wait for two further rounds before a write ends a chain.
 - An unstamped write already ended its chain, but an unstamped fence did not, and its effect cannot change. Hence the new stamp `Undated`.
-- Manual backups, deletions and restores of archived times need no exact time, and use the later clock. `latest` is then beyond the archive, and is refused.
+- Manual backups, their deletions and restores of archived times need no exact time, and use the later clock. `latest` is then beyond the archive, and is refused.
 
 ## What remains
 

@@ -78,7 +78,7 @@ pub async fn flush_archive(snapshots: &SnapshotCoordinator, collection_name: &st
     drop(map);
     // The collection accepts writes during a flush, so a long one is repeated.
     for _ in 0..MAX_FLUSH_COUNT {
-        let (start_instant, time) = (Instant::now(), snapshots.read_max_time().await?);
+        let (start_instant, time) = (Instant::now(), snapshots.read_time().await?);
         if !flush_until(snapshots, collection_name, time).await {
             tracing::warn!(
                 collection_name,

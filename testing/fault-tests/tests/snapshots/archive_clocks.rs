@@ -133,6 +133,19 @@ fn write_beside_tied_clocks_succeeds_and_leaves_a_gap() {
 }
 
 #[test]
+fn tied_clocks_refuse_the_deletion_of_a_collection_or_of_its_schedule() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        restart_with_tied_clocks(&fixture, -300).await;
+        let host = fixture.cluster.get_host(1);
+        fixture.upsert_and_save(&host, 0..40, 1).await;
+        let deletion = host.run_request(async |node| node.delete_collection(SOURCE, false).await);
+        assert_error_contains(deletion.await, "have no majority");
+        assert_error_contains(set_schedule(&host, None).await, "have no majority");
+    });
+}
+
+#[test]
 fn tied_clocks_leave_a_gap_only_if_the_collection_changes() {
     for (seed, is_changed) in [(1, false), (2, true)] {
         run_simulation(seed, async |simulation| {
