@@ -90,3 +90,37 @@ That is 3% to 11% less, but **only a lower bound of the loss**: the intact clust
 ## Third run
 
 How does the finished code compare with 0.4.0 on the same machines, does it hold its highest rate for 60 s, and does it survive the loss of a node and of a rack at 60% of that rate?
+
+`e0fce8c8` and 0.4.0 alternated on the same machines, the idle one stopped by SIGSTOP. All had AVX-512, so **this run cannot be compared with the first**; only the comparison with 0.4.0 is controlled. The hosts took over 0.8 cores from about
+one machine in ten. [Capacity](../../docs/capacity.md#120-machines-of-4-vcpus) has that comparison. A third window of 0.4.0 at 6,000/s is omitted, because the script ended its servers too early. Release 0.1.0 did not run.
+
+| Phase | Took | Limit | Finished: 50%, 90%, last | Cores of 4: server, other, stolen, idle | What the others waited for |
+| --- | --- | --- | --- | --- | --- |
+| Upload | 51 s | 41 s | 47, 47, 49 s | 0.9, 0.8, 0.2, 2.1 | Not examined |
+| Indexing after it | 43 s | 7 s | 32, 35, 40 s | 0.7, 0.3, 0.1, 3.0 | A training of 21 s, of which one node clustered alone for 14; then the encoding and the calibration |
+| 3,000 searches/s | p50 65, p99 133 ms | 12 ms | | 0.5, 0.4, 0.1, 2.9 | Two rounds of 32 and 23 ms, each with a flush; a typical part took 17 ms |
+| 10,000/s for 60 s | p50 110, p99 335 ms | 12 ms | | 1.5, 0.6, 0.2, 1.5 | Not examined |
+| Saturation | **16,100/s** | 80,000/s with the tunnel | | 2.0, 0.8, 0.2, 0.9 | The sets of two shards. The busiest had parts of 74 ms, 0.3 to 0.4 idle cores, and coordinated nothing |
+| Rebuild of a node at 7,200/s | 35 s | 21 s | 34, 34, 34 s | 1.2, 0.5, 0.2, 1.9 | The delay of 15 s, and copies at about 45 MB/s |
+| Rebuild of a rack at 7,200/s, 32 replicas | 67 s | 21 s | 31, 42, 66 s | 1.4, 0.6, 0.2, 1.5 | The last machine had 0.6 idle cores, and its host took 1.4 |
+
+| Target | Result | What stands in the way |
+| --- | --- | --- |
+| 20,000/s for 60 s without errors | **10,000/s.** 433 requests failed at 12,000/s, and 21,632 at 14,000 | The CPU time of the busiest replica set, which falls whenever a host takes cores from one of its machines |
+| Search p99 of 130 ms at 3,000/s | **133, 280 and 253 ms,** against 100 to 129 for 0.4.0 | Batching adds 30 ms to the median. The two worse windows had a late load generator or followed a pause of all servers, and were not traced |
+| Write p99 of 130 ms there | 66, 96 and **212** ms | The same |
+| Under 15% idle at saturation | **23% to 28%** on the median machine, 8% to 10% on the busiest | Only coordination can leave a set. A saturated machine still reports 0.3 idle cores |
+| 90 packets per search at 4,000/s | 90; 73 in the second run | |
+| 13 ms of server time, 6 of the tunnel | **15 to 17,** and 6.0 to 6.5; 11 and 4 in the second run | Scans: 42 per search, at 0.30 ms of wall time |
+| `green` in 60 s | 43 s | |
+
+**Why the second run was a third faster is not known.** A scan took 0.22 ms there. Its codebook had 24,737 lists instead of 34,297, its machines were others, and its build lacked the rule for rare topics, the limit of the difficulty, and the last changes
+of the delegation and the admission. The profiles have the same shape. Here the calibration also raised the budget from 96 to between 112 and 131 lists, for a recall of 0.988 instead of 0.983, and the successes fell from 16,100 to 14,400/s.
+
+The hedging rules were not measured alone. In the rack's loss at 7,200/s, no replica set stopped for long enough to fail a request, but the second run had a higher load.
+
+Next to try:
+
+- **A budget nearer to the required recall.** The mix has 0.988, and its worst filter needs 0.95. One frequent query with a miss can raise the budget for all.
+- **No batching while the CPUs are idle.** At 3,000/s, it saves packets that nothing needs, and costs the p99's target. Without delegation, the second run had a p50 of 45 ms instead of 56 to 69.
+- **Moving replicas off a machine that stays starved.** Routing cannot give a shard more than its three machines.

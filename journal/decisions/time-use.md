@@ -8,6 +8,8 @@ and that run could not say for what. On one machine, loopback has no limit on by
 At the full size of 120 machines and 64 shards with three replicas, what does a search wait for: the flush of a frame, the network, a barrier, the scans or the
 slowest machine? How far is each phase from the limit of the hardware: the upload, the indexing, the steady load, and the rebuild of a node and of a rack?
 
+[A later entry](full-width-capacity.md) has the figures of release 0.5.0.
+
 ## Method
 
 120 servers in six racks and 10 clients, on shared AMD EPYC virtual machines with 8 vCPUs and 32 GiB. Their network is a user-space tunnel that uses the machines' own
