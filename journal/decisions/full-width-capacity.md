@@ -124,3 +124,22 @@ Next to try:
 - **A budget nearer to the required recall.** The mix has 0.988, and its worst filter needs 0.95. One frequent query with a miss can raise the budget for all.
 - **No batching while the CPUs are idle.** At 3,000/s, it saves packets that nothing needs, and costs the p99's target. Without delegation, the second run had a p50 of 45 ms instead of 56 to 69.
 - **Moving replicas off a machine that stays starved.** Routing cannot give a shard more than its three machines.
+
+## Small clusters
+
+0.4.0 and `7d25660a` alternated three times on one machine of 32 vCPUs, whose host took back 8 to 228 CPU-seconds per run. That commit lacks the last changes of the training, the delegation and the admission. The rate was
+chosen in each run for a fixed CPU use, so the latencies are not at equal rates. Recall@10 was 0.983 or more, and no request failed or was answered wrongly. Filtered mixes include writes.
+
+| Cluster and mix | Searches per CPU-second: 0.4.0 | `7d25660a` | Search p99 in ms: 0.4.0 | `7d25660a` |
+| --- | --- | --- | --- | --- |
+| One node, unfiltered | 1,653, 1,307, 1,715 | 1,705, 1,608, 1,677 | 2.7, 8.0, 3.0 | 3.9, 5.6, 3.4 |
+| One node, filtered | 1,515, 995, 1,500 | 1,505, 1,393, 1,578 | 2.9, 5.7, 2.6 | 8.0, 3.1, 2.6 |
+| Three nodes, unfiltered | 1,342, 1,034, 1,091 | 1,261, 846, 1,429 | 5.2, 6.4, 12.5 | **12.8, 22.8, 8.6** |
+| Three nodes, filtered | 1,000, 715, 919 | **733, 589, 978** | 4.5, 6.4, 5.2 | **13.4, 24.4, 6.2** |
+| Six nodes, unfiltered | 464, 461, 479 | 594, 572, 620 | 14, 14, 11 | 10, 10, 9.1 |
+| Six nodes, filtered | 366, 325, 287 | 371, 331, 335 | 8.9, 9.9, 26 | 8.5, 12, 10 |
+| 36 nodes, filtered | 118, 109, 103 | 128, 142, 124 | 31, 29, 72 | 35, 34, 62 |
+
+**Three nodes became worse in two of three runs, and that was not traced.** The pacing of barriers is a suspect, because it starts at heartbeat round trips of 1 ms, which busy CPUs can cause on loopback.
+
+With one of 12 nodes killed at 55% of the capacity, the load was 2,371 to 3,610 searches/s instead of 1,493 to 2,180. The search p99 ratio was 1.05 to 1.51 for both.
