@@ -336,6 +336,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Concurrent scrolls with a large limit ended the node](bugs/memory/deep-scroll-memory.md)
 - [One large deferred row made an idle node refuse requests on its field](bugs/memory/deferred-rows-refused-reads.md)
 - [Delegated searches ended their delegate](bugs/memory/delegated-search-memory.md)
+- [Exhausted file descriptors refused writes for memory](bugs/memory/exhausted-descriptors-refused-writes.md)
 - [Saving or loading a text index needed five times its memory](bugs/memory/field-file-memory.md)
 - [One query with a large filter ended a node](bugs/memory/filter-memory.md)
 - [Flushes queued behind merges and training, and some charges ended early](bugs/memory/flushes-behind-background-jobs.md)

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use procfs::{
     Current, Meminfo, ProcessCGroup,
     process::{MountInfo, Process},
@@ -15,6 +16,7 @@ use procfs::{
 use crate::MemorySample;
 
 static INITIAL_ANONYMOUS_BYTES: OnceLock<u64> = OnceLock::new();
+static LAST_COMPLETE_SAMPLE: Mutex<Option<MemorySample>> = Mutex::new(None);
 
 static CGROUP_MOUNTS: LazyLock<Vec<MountInfo>> = LazyLock::new(|| {
     let mounts = Process::myself().and_then(|process| process.mountinfo());
@@ -59,13 +61,19 @@ pub(super) fn run_and_release_memory(job: impl FnOnce()) {
     }
 }
 
-/// No memory is available if `/proc` cannot be read.
+/// Returns the last complete sample if `/proc` cannot be read, as while all file descriptors are in
+/// use. Without one, no memory is then available.
 pub(super) fn read_memory_sample() -> MemorySample {
     let machine_bytes = Meminfo::current().ok().and_then(|info| info.mem_available);
     let statistics = fs::read_to_string("/proc/spl/kstat/zfs/arcstats").unwrap_or_default();
     let machine_bytes = machine_bytes.map(|bytes| bytes + compute_evictable_arc_bytes(&statistics));
     let process = Process::myself().ok();
     let pages = process.as_ref().and_then(|process| process.statm().ok());
+    let cgroups = process.and_then(|process| process.cgroups().ok());
+    let is_complete = machine_bytes.is_some() && pages.is_some() && cgroups.is_some();
+    if !is_complete && let Some(sample) = *LAST_COMPLETE_SAMPLE.lock() {
+        return sample;
+    }
     let page_count = pages.map_or(0, |pages| pages.resident.saturating_sub(pages.shared));
     let anonymous_bytes = page_count * procfs::page_size();
     let initial_bytes = *INITIAL_ANONYMOUS_BYTES.get_or_init(|| anonymous_bytes);
@@ -74,11 +82,13 @@ pub(super) fn read_memory_sample() -> MemorySample {
         limit_bytes: u64::MAX,
         allocated_bytes: anonymous_bytes.saturating_sub(initial_bytes),
     };
-    let cgroups = process.and_then(|process| process.cgroups().ok());
     for cgroup in cgroups.into_iter().flatten() {
         for mount in &*CGROUP_MOUNTS {
             apply_cgroup_limits(mount, &cgroup, &mut sample);
         }
+    }
+    if is_complete {
+        *LAST_COMPLETE_SAMPLE.lock() = Some(sample);
     }
     sample
 }
