@@ -39,6 +39,7 @@ import { estimateRemainder } from "./transfers.js";
  * @property {boolean} is_reachable
  * @property {number | null} relay_peer_id
  * @property {boolean} is_disk_hung
+ * @property {boolean} is_memory_full
  * @property {boolean} is_metadata_voter
  * @property {boolean} is_draining
  * @property {boolean} is_fill_pending
@@ -313,6 +314,7 @@ function listPeerStates(peer) {
   const states = [
     !peer.is_reachable && "unreachable",
     peer.is_disk_hung && "disk hung",
+    peer.is_memory_full && "memory full",
     peer.relay_peer_id !== null && "relayed",
     peer.is_draining && (peer.replica_count === 0 ? "drained" : "draining"),
     peer.max_downtime_seconds !== null && "maintenance",
@@ -329,6 +331,7 @@ function describePeer(peer) {
   const details = [
     peer.is_reachable ? "reachable" : "unreachable",
     peer.is_disk_hung && "disk hung",
+    peer.is_memory_full && "memory full",
     peer.relay_peer_id !== null && `relayed by peer ${peer.relay_peer_id}`,
     formatCount(peer.replica_count, "replica"),
     peer.free_bytes !== null && `${formatBytes(peer.free_bytes)} free`,

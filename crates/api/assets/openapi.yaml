@@ -639,6 +639,7 @@ components:
         is_reachable: { type: boolean }
         relay_peer_id: { type: [integer, "null"] }
         is_disk_hung: { type: boolean }
+        is_memory_full: { type: boolean }
         lag_ms: { type: integer }
         is_metadata_voter: { type: boolean }
         is_draining: { type: boolean }

@@ -282,16 +282,22 @@ impl Cluster {
         )))
     }
 
-    /// Supplies a report of each running replica. Call it once. `describe_replicas` runs every few
-    /// seconds and must not block.
+    /// Supplies a report of each running replica. Call it once. Both functions run every few seconds
+    /// and must not block. `estimate_replica_memory` has an entry for each replica that is charged.
     pub fn set_report_source(
         &self,
         describe_replicas: impl Fn() -> BTreeMap<GlobalShardId, ReplicaReport> + Send + Sync + 'static,
+        estimate_replica_memory: impl Fn() -> BTreeMap<GlobalShardId, u64> + Send + Sync + 'static,
     ) {
         let Membership {
             runtime, transport, ..
         } = &*self.membership;
-        reports::register_handler(runtime, transport, describe_replicas);
+        reports::register_handler(
+            runtime,
+            transport,
+            describe_replicas,
+            estimate_replica_memory,
+        );
     }
 
     /// Resolves when the node must stop or restart. Exactly one task awaits it.

@@ -33,6 +33,8 @@ const BLOCKED_TRANSFER_DELAY: Duration = Duration::from_secs(5);
 const MIN_RACK_REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF_EXPONENT: u32 = 6;
+/// The failures of a shard without a transfer are discarded this long after its last backoff.
+const FAILURE_RETENTION: Duration = Duration::from_secs(600);
 
 pub(crate) async fn run_controller(voter: &Voter) {
     let membership = &*voter.membership;
@@ -169,10 +171,13 @@ impl<'a> Controller<'a> {
             (self.slow_transfers).list_overdue_transfers(&map, &observations.shard_byte_counts);
         observations.time_since_last_join =
             (self.node_times.values().max()).map_or(Duration::ZERO, Instant::elapsed);
-        observations.backoff_failure_counts = (self.failures.iter())
-            .filter(|(_, failures)| Instant::now() < failures.retry_time)
-            .map(|(key, failures)| (*key, failures.consecutive_count))
-            .collect();
+        for (&key, failures) in &self.failures {
+            let failure_counts = match Instant::now() < failures.retry_time {
+                true => &mut observations.backoff_failure_counts,
+                false => &mut observations.expired_failure_counts,
+            };
+            failure_counts.insert(key, failures.consecutive_count);
+        }
 
         let policy = self.membership.options.policy;
         let is_rack_repair_due = self.poll_rack_repair(&map, &observations);
@@ -304,8 +309,14 @@ impl<'a> Controller<'a> {
                 self.failures.insert(key, failures);
             }
         }
+        let retried_shards: BTreeSet<_> = (self.failures.iter())
+            .filter(|(_, failures)| failures.retry_time.elapsed() < FAILURE_RETENTION)
+            .map(|(&(global_shard_id, _), _)| global_shard_id)
+            .collect();
         self.failures.retain(|(global_shard_id, node_id), _| {
-            map.get_shard(*global_shard_id).is_some() && map.nodes.contains_key(node_id)
+            (map.get_shard(*global_shard_id)).is_some_and(|shard| {
+                shard.transfer.is_some() || retried_shards.contains(&shard.key)
+            }) && map.nodes.contains_key(node_id)
         });
     }
 }

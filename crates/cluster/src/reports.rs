@@ -1,11 +1,13 @@
-//! Reports of free disk space and replicas, for the admission of transfers and for shard health.
+//! Reports of free disk space, memory and replicas, for the admission of transfers and for shard health.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{GlobalShardId, NodeId, ReplicaCondition, compute_reserve_bytes};
+use liveshard_model::{
+    ClusterVersion, GlobalShardId, NodeId, ReplicaCondition, compute_reserve_bytes,
+};
 use liveshard_runtime::Runtime;
-use liveshard_shard_map::Observations;
+use liveshard_shard_map::{NodeMemory, Observations};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -35,13 +37,31 @@ impl Rpc for FetchReport {
     type Response = NodeReport;
 }
 
+#[derive(Serialize, Deserialize)]
+struct MemoryReport {
+    node: NodeMemory,
+    /// The values of `Observations::shard_memory_bytes`.
+    replica_bytes: BTreeMap<GlobalShardId, u64>,
+}
+
+/// Replaces `FetchReport` from cluster version 5 on.
+#[derive(Serialize, Deserialize)]
+struct FetchReportWithMemory;
+
+impl Rpc for FetchReportWithMemory {
+    const NAME: &'static str = "cluster.fetch_report_v5";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = (NodeReport, MemoryReport);
+}
+
 pub(crate) fn register_handler(
     runtime: &Runtime,
     transport: &Transport,
     describe_replicas: impl Fn() -> BTreeMap<GlobalShardId, ReplicaReport> + Send + Sync + 'static,
+    estimate_replica_memory: impl Fn() -> BTreeMap<GlobalShardId, u64> + Send + Sync + 'static,
 ) {
     let disk = runtime.get_disk().clone();
-    transport.register_handler(move |_, FetchReport| {
+    let create_report = Arc::new(move || {
         let (disk, replicas) = (disk.clone(), describe_replicas());
         async move {
             NodeReport {
@@ -54,9 +74,42 @@ pub(crate) fn register_handler(
             }
         }
     });
+    let (create_old_report, account) =
+        (create_report.clone(), runtime.get_memory_account().clone());
+    transport.register_handler(move |_, FetchReport| create_old_report());
+    transport.register_handler(move |_, FetchReportWithMemory| {
+        let (report, replica_bytes) = (create_report(), estimate_replica_memory());
+        let node = NodeMemory {
+            point_bytes: account.get_point_bytes(),
+            point_limit_bytes: account.get_point_limit_bytes(),
+            replica_limit_bytes: account.get_replica_limit_bytes(),
+            charged_shards: replica_bytes.keys().copied().collect(),
+        };
+        async move {
+            (
+                report.await,
+                MemoryReport {
+                    node,
+                    replica_bytes,
+                },
+            )
+        }
+    });
 }
 
-/// Returns observations that hold the disk usage of those `node_ids` that answer in time. The size
+async fn fetch_report(
+    membership: &Membership,
+    node_id: NodeId,
+) -> Option<(NodeReport, Option<MemoryReport>)> {
+    let transport = &membership.transport;
+    if membership.runtime.get_cluster_version() < ClusterVersion::V5 {
+        return Some((transport.call(node_id, &FetchReport).await.ok()?, None));
+    }
+    let (report, memory) = transport.call(node_id, &FetchReportWithMemory).await.ok()?;
+    Some((report, Some(memory)))
+}
+
+/// Returns observations that hold the disk and memory usage of those `node_ids` that answer in time. The size
 /// of a shard is that of its largest replica. The replicas of a node that does not answer, or whose
 /// disk hangs, are `ReplicaCondition::Unreported`.
 pub(crate) async fn collect_reports(
@@ -71,12 +124,7 @@ pub(crate) async fn collect_reports(
         if is_disk_hung(node_id) {
             return Ok(None);
         }
-        let response = timeout(
-            REPORT_TIMEOUT,
-            membership.transport.call(node_id, &FetchReport),
-        )
-        .await;
-        response.map(Result::ok)
+        timeout(REPORT_TIMEOUT, fetch_report(membership, node_id)).await
     });
     let reports = join_all(calls).await;
     let mut observations = Observations {
@@ -88,7 +136,9 @@ pub(crate) async fn collect_reports(
         if report.is_err() && membership.is_healthy(node_id) && !is_disk_hung(node_id) {
             observations.timed_out_node_ids.insert(node_id);
         }
-        let Ok(Some(report)) = report else { continue };
+        let Ok(Some((report, memory))) = report else {
+            continue;
+        };
         observations
             .free_byte_counts
             .insert(node_id, report.free_byte_count);
@@ -99,6 +149,12 @@ pub(crate) async fn collect_reports(
                 .entry(global_shard_id)
                 .or_default();
             *largest = replica.size_bytes.max(*largest);
+        }
+        let Some(memory) = memory else { continue };
+        observations.node_memories.insert(node_id, memory.node);
+        for (global_shard_id, byte_count) in memory.replica_bytes {
+            let largest = (observations.shard_memory_bytes.entry(global_shard_id)).or_default();
+            *largest = byte_count.max(*largest);
         }
     }
     observations

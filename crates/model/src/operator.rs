@@ -166,6 +166,9 @@ pub struct NodeOverview {
     pub relay_peer_id: Option<NodeId>,
     #[serde(default)]
     pub is_disk_hung: bool,
+    /// The points are at their memory limit, so all shards of the node refuse new ones. Cluster version 5.
+    #[serde(default)]
+    pub is_memory_full: bool,
     /// The largest `ReplicaLag` on the node, or 0 if that is below `ReplicaLag::ANNOUNCED`.
     #[serde(default)]
     pub lag_ms: u64,

@@ -52,6 +52,11 @@ impl ReplicaCondition {
         self <= Self::LowSpace
     }
 
+    /// Whether the replica has no known fault, but has not been reported as current yet.
+    pub fn is_starting(self) -> bool {
+        matches!(self, Self::CatchingUp | Self::Unreported)
+    }
+
     pub fn is_corrupt(self) -> bool {
         matches!(self, Self::Corrupt | Self::RecoveringCorrupt)
     }

@@ -103,6 +103,12 @@ impl ClusterOverview {
                 format!("peers {}", hung_ids.iter().join(", ")),
             );
         }
+        let full_nodes = self.nodes.iter().filter(|node| node.is_memory_full);
+        let full_ids = full_nodes.map(|node| node.peer_id).join(", ");
+        if !full_ids.is_empty() {
+            let message = format!("full on peers {full_ids}, whose shards refuse new points");
+            add_warning("Memory", message);
+        }
         for (condition, peer_ids) in self.group_impaired_peers() {
             let (name, peer_ids) = (condition.get_name(), peer_ids.iter().join(", "));
             add_warning("Replicas", format!("{name} on peers {peer_ids}"));

@@ -289,6 +289,10 @@ impl MemoryAccount {
         self.convert_to_bytes(MAX_POINT_PART_COUNT)
     }
 
+    pub fn get_replica_limit_bytes(&self) -> u64 {
+        self.convert_to_bytes(MAX_REPLICA_PART_COUNT)
+    }
+
     /// Whether new points must be refused. Committed entries are applied until `is_overfull`.
     pub fn is_full(&self) -> bool {
         self.get_point_bytes() > self.get_point_limit_bytes()
@@ -320,8 +324,7 @@ impl MemoryAccount {
 
     /// Charges the points of a replica that is yet to be loaded. The error is the number of bytes that would fit.
     pub fn reserve_replica_bytes(self: &Arc<Self>, byte_count: u64) -> Result<MemoryCharge, u64> {
-        let limit_bytes = self.convert_to_bytes(MAX_REPLICA_PART_COUNT);
-        let free_bytes = limit_bytes.saturating_sub(self.get_point_bytes());
+        let free_bytes = (self.get_replica_limit_bytes()).saturating_sub(self.get_point_bytes());
         let create_charge = || self.create_charge(ChargeKind::Points, byte_count);
         (byte_count <= free_bytes)
             .then(create_charge)

@@ -29,7 +29,7 @@ pub use command::*;
 pub use invariants::check_invariants;
 pub use map::*;
 pub use node::*;
-pub use planner::{ControllerPolicy, Forecast, Observations, Planner};
+pub use planner::{ControllerPolicy, Forecast, NodeMemory, Observations, Planner};
 pub use probe_budgets::ProbeBudgets;
 pub use redundancy::ReplicaOrigin;
 pub use snapshot::*;

@@ -1,4 +1,4 @@
-//! Determines the conditions of this node's replicas.
+//! Determines the conditions and the memory of this node's replicas.
 
 use std::collections::BTreeMap;
 
@@ -57,6 +57,25 @@ pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<GlobalShardId, Re
         reports.insert(shard.key, report);
     }
     reports
+}
+
+/// Returns the memory that a copy of each running replica would reserve, and 0 for each replica that
+/// is being staged, whose installer has reserved its memory.
+pub(crate) fn estimate_replica_memory(context: &Context) -> BTreeMap<GlobalShardId, u64> {
+    let map = context.cluster.load_map();
+    let members = map.iter_node_members(context.cluster.get_node_id());
+    let estimates =
+        members.filter_map(|(_, shard, member)| match context.find_replica(shard.key) {
+            Some(replica) => {
+                let checkpoint = replica.get_store().get_checkpoint();
+                Some((shard.key, checkpoint.get_manifest().estimate_point_memory()))
+            }
+            None => {
+                let staging = context.stagings.lock().get(&member.replica_id)?.clone();
+                (staging.get_progress().total_byte_count > 0).then_some((shard.key, 0))
+            }
+        });
+    estimates.collect()
 }
 
 pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -> ReplicaCondition {

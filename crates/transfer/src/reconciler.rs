@@ -27,7 +27,7 @@ use crate::{
     SnapshotSources,
     chunk_source::ChunkSource,
     codebooks::{copy_codebook, delete_unused_codebooks},
-    conditions::describe_replicas,
+    conditions::{describe_replicas, estimate_replica_memory},
     context::{Context, DownloadPermits},
     drop_verification,
     garbage::{Supervision, collect_garbage},
@@ -89,7 +89,11 @@ impl Reconciler {
         split::register_handler(&context);
         crate::archive_wait::register_handler(&context);
         let reporter = context.clone();
-        (context.cluster).set_report_source(move || describe_replicas(&reporter));
+        let estimator = context.clone();
+        (context.cluster).set_report_source(
+            move || describe_replicas(&reporter),
+            move || estimate_replica_memory(&estimator),
+        );
         runtime
             .spawn_task(reconcile_replicas(context.clone()))
             .detach();

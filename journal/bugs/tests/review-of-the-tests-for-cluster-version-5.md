@@ -13,7 +13,7 @@ release 0.4.0 (436c8657). The review only read code. The results under "Weaker",
 | `tie_after_a_removal_acknowledges_no_parameter_update` | Its precondition also accepts a pending majority change, although only a committed removal makes the tie. | Restored. Its removal must return `Ok`, and the map must have and count 10 nodes. |
 | `concurrent_removals_leave_no_node_majority_with_outdated_parameters` | No removal has to commit, and the last assertion holds whenever the update is refused. The old precondition is unreachable by design. | Restored. A majority change must be pending, no removal may return `Ok`, and the map must still have and count all 12 nodes after the update. |
 | `fast_network_and_unmeasured_node_change_no_weight`, deleted | `MIN_COST` has its role. The new unit tests all use zero round trips. | Restored as `round_trips_of_a_fast_network_give_similar_costs`: round trips of 100 and 350 µs give costs within a factor of 1.4. |
-| `status_reports_a_node_whose_points_fill_its_memory` (seed 11534) | The scripted test accepts the word "memory" anywhere in the overview's debug output, such as in a field name. It is still an expected failure. | Not restored. With the fix, assert the field of the full node. |
+| `status_reports_a_node_whose_points_fill_its_memory` (seed 11534) | The scripted test accepts the word "memory" anywhere in the overview's debug output, such as in a field name. It is still an expected failure. | Restored with [the fix](../transfers/rebuild-repeated-on-full-nodes.md), as planned: assert the field of the full node. |
 
 ## Weaker because the behavior was removed
 

@@ -4,7 +4,7 @@ use liveshard_model::{
     ClusterOverview, DiskWait, GlobalShardId, ImpairedReplica, NodeId, NodeOverview,
     PlacementProblem, PlannedTransfer, ReplicaCondition, ShardOverview, TransferOverview,
 };
-use liveshard_shard_map::{NodeState, Planner, Shard, TransferCause, TransferRequest};
+use liveshard_shard_map::{NodeMemory, NodeState, Planner, Shard, TransferCause, TransferRequest};
 use liveshard_transport::Transport;
 
 pub(super) fn build_overview(
@@ -75,6 +75,8 @@ fn describe_nodes(planner: Planner, transport: &Transport) -> Vec<NodeOverview> 
         is_reachable: status.is_reachable,
         relay_peer_id: status.relay_id,
         is_disk_hung: status.is_reachable && status.gauges.disk_stall.is_hung(),
+        is_memory_full: (planner.observations.node_memories.get(&node.id))
+            .is_some_and(NodeMemory::is_full),
         lag_ms: (map
             .iter_shards()
             .filter_map(|shard| shard.find_replica(node.id)))

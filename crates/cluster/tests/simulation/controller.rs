@@ -71,7 +71,8 @@ fn a_failing_rebuild_is_retried_with_exponential_backoff() {
             condition: ReplicaCondition::Healthy,
         };
         for host in &harness.hosts[..2] {
-            (host.get_cluster()).set_report_source(move || [(global_shard_id, report)].into());
+            (host.get_cluster())
+                .set_report_source(move || [(global_shard_id, report)].into(), Default::default);
         }
         harness.hosts[2].restart_with_empty_disk();
         for expected_delay_s in [0, 1, 2, 4, 8] {
@@ -123,7 +124,7 @@ fn a_move_is_admitted_by_the_reported_disk_space() {
         };
         for host in &harness.hosts {
             host.get_cluster()
-                .set_report_source(move || [(global_shard_id, report)].into());
+                .set_report_source(move || [(global_shard_id, report)].into(), Default::default);
         }
         let target = (harness.hosts.iter())
             .find(|host| shard.find_replica(host.get_node_id()).is_none())

@@ -222,6 +222,9 @@ fn format_node_state(node: &NodeOverview) -> String {
         (true, true) => "disk hung",
         (true, false) => "up",
     });
+    if node.is_memory_full {
+        state += ", memory full";
+    }
     if let Some(relay_id) = node.relay_peer_id {
         state += &format!(", relayed by {relay_id}");
     }

@@ -4,7 +4,7 @@
 use itertools::Itertools;
 use liveshard_model::{ReplicaCondition, Result};
 
-use super::scheduler::plan_starts;
+use super::{capacity::Reservation, scheduler::plan_starts};
 use crate::{
     Command, ControllerPolicy, Node, NodeState, Observations, Planner, Shard, ShardMap,
     TransferEvent, TransferRequest, apply_command,
@@ -56,6 +56,13 @@ impl Planner<'_> {
                     {
                         *free = free
                             .saturating_sub(self.estimate_required_bytes(transfer.global_shard_id));
+                    }
+                    if let Some(added) = transfer.added
+                        && let Some(memory) = observations.node_memories.get_mut(&added.node_id)
+                        && memory.charged_shards.insert(transfer.global_shard_id)
+                    {
+                        memory.point_bytes +=
+                            self.estimate_uncharged_memory(transfer.global_shard_id, added.node_id);
                     }
                 }
             }
@@ -136,6 +143,8 @@ impl Planner<'_> {
             Some("are unreachable")
         } else if self.check_disk_space(shard.key, node.id, 0).is_err() {
             Some("have too little free disk space")
+        } else if (self.check_capacity(shard.key, node.id, Reservation::default())).is_err() {
+            Some("have too little free memory")
         } else {
             None
         }

@@ -1,7 +1,8 @@
-//! Decisions that depend on the map and on observed liveness and disk usage. Their results are
+//! Decisions that depend on the map and on observed liveness, disk usage and memory. Their results are
 //! commands; the planner itself keeps no state.
 
 mod balance;
+mod capacity;
 mod collections;
 mod counted_nodes;
 mod forecast;
@@ -18,7 +19,7 @@ use std::{
 
 use liveshard_model::{GlobalShardId, MapVersion, NodeId, ReplicaCondition, TransferId};
 
-pub use self::forecast::Forecast;
+pub use self::{capacity::NodeMemory, forecast::Forecast};
 use crate::{Command, NodeState, Shard, ShardMap};
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +47,10 @@ pub struct Observations {
     /// A node that is absent here has not reported, and is assumed to have space.
     pub free_byte_counts: BTreeMap<NodeId, u64>,
     pub shard_byte_counts: BTreeMap<GlobalShardId, u64>,
+    /// A node that is absent here is assumed to have memory. Empty below cluster version 5.
+    pub node_memories: BTreeMap<NodeId, NodeMemory>,
+    /// The memory that a node reserves before it copies each shard.
+    pub shard_memory_bytes: BTreeMap<GlobalShardId, u64>,
     /// The replicas that each node has reported. A node that is absent here was not asked, and its
     /// replicas are assumed to be healthy. One that did not answer has an empty entry.
     pub replica_conditions: BTreeMap<NodeId, BTreeMap<GlobalShardId, ReplicaCondition>>,
@@ -57,6 +62,8 @@ pub struct Observations {
     pub overdue_transfer_ids: BTreeSet<TransferId>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(GlobalShardId, NodeId), u32>,
+    /// The same for the shards and target nodes whose backoff has expired.
+    pub expired_failure_counts: BTreeMap<(GlobalShardId, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.
     pub blocked_transfer_ids: BTreeSet<TransferId>,
     /// The replicas, by shard and node, that have applied entries at less than half of the commit
@@ -99,6 +106,10 @@ impl Planner<'_> {
 
     fn is_slow(&self, node_id: NodeId) -> bool {
         self.observations.slow_node_ids.contains(&node_id)
+    }
+
+    fn is_in_maintenance(&self, node_id: NodeId) -> bool {
+        (self.map.nodes.get(&node_id)).is_some_and(|node| node.max_maintenance_downtime.is_some())
     }
 
     /// A removed node never returns, so its downtime is unlimited.

@@ -41,10 +41,7 @@ impl Observations {
     pub fn list_starting_nodes(&self, map: &ShardMap) -> Vec<NodeId> {
         let node_ids = map.iter_shards().flat_map(|shard| {
             (shard.replicas.iter().map(|replica| replica.node_id)).filter(|&node_id| {
-                matches!(
-                    self.find_condition(node_id, shard.key),
-                    Some(ReplicaCondition::Unreported | ReplicaCondition::CatchingUp)
-                )
+                (self.find_condition(node_id, shard.key)).is_some_and(ReplicaCondition::is_starting)
             })
         });
         node_ids.unique().collect()

@@ -7,7 +7,7 @@ use liveshard_model::{
     ClusterVersion, Error, GlobalShardId, NodeId, ReplicaCondition, Result, ShardOperation,
 };
 
-use super::has_majority;
+use super::{capacity::Reservation, has_majority};
 use crate::{
     Command, OperationCommand, Planner, Shard, Transfer, TransferCause, TransferRequest,
     apply::check_request, transfer::replace_replica,
@@ -95,7 +95,7 @@ impl Planner<'_> {
         let (mut active_count, mut starting_count) = (0, 0);
         for node_id in list_new_node_ids(shard, request) {
             match self.get_replica_condition(node_id, shard.key) {
-                ReplicaCondition::CatchingUp | ReplicaCondition::Unreported => starting_count += 1,
+                condition if condition.is_starting() => starting_count += 1,
                 condition => active_count += usize::from(condition.is_working()),
             }
         }
@@ -233,7 +233,9 @@ impl Planner<'_> {
         check_request(self.map, request)?;
         match request.added_node_id {
             Some(node_id) if self.is_lost(node_id) => Err(create_unreachable_error(node_id)),
-            Some(node_id) => self.check_disk_space(request.global_shard_id, node_id, 0),
+            Some(node_id) => {
+                self.check_capacity(request.global_shard_id, node_id, Reservation::default())
+            }
             // The other conditions also occur briefly, in a report that precedes a replica's start.
             None => {
                 let shard = self.map.require_shard(request.global_shard_id)?;
@@ -265,37 +267,6 @@ impl Planner<'_> {
                         .join(", "),
                 )));
             }
-        }
-        Ok(())
-    }
-
-    /// The size of the shard, plus 10% for the writes and merges during its transfer.
-    pub fn estimate_required_bytes(&self, global_shard_id: GlobalShardId) -> u64 {
-        let byte_count = self.observations.shard_byte_counts.get(&global_shard_id);
-        byte_count.map_or(0, |byte_count| byte_count + byte_count / 10)
-    }
-
-    pub fn check_disk_space(
-        &self,
-        global_shard_id: GlobalShardId,
-        node_id: NodeId,
-        reserved_byte_count: u64,
-    ) -> Result<()> {
-        // The staged files already occupy an unknown part of the space that was checked for them.
-        if (self.map.find_requeued_transfer(global_shard_id))
-            .is_some_and(|requeued| requeued.staged_replica.node_id == node_id)
-        {
-            return Ok(());
-        }
-        let required_byte_count = self.estimate_required_bytes(global_shard_id);
-        let available_byte_count = (self.observations.free_byte_counts.get(&node_id))
-            .map_or(u64::MAX, |free| free.saturating_sub(reserved_byte_count));
-        if required_byte_count > available_byte_count {
-            return Err(Error::InvalidInput(format!(
-                "Shard {} requires {required_byte_count} bytes, but peer {node_id} has \
-                 {available_byte_count} bytes available",
-                global_shard_id.shard_id
-            )));
         }
         Ok(())
     }

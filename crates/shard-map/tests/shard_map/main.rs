@@ -4,6 +4,7 @@ mod fixture;
 mod guards;
 mod interleaving;
 mod membership;
+mod memory;
 mod node_majority;
 mod operations;
 mod placement;

@@ -301,6 +301,79 @@ fn maintenance_defers_only_the_rebuild_of_its_node() {
     assert_eq!(fixture.count_replicas().get(&1), None);
 }
 
+fn start_maintenance(fixture: &mut Fixture, node_ids: &[u64]) {
+    let command = OperationCommand::SetMaintenance {
+        node_ids: node_ids.iter().map(|&id| NodeId(id)).collect(),
+        max_downtime: Some(Duration::from_secs(3600)),
+    };
+    run_operation(fixture, command);
+}
+
+#[test]
+fn racks_are_separated_from_and_to_nodes_in_maintenance() {
+    for (node_ids, is_rebalance) in [&[1, 3][..], &[4]]
+        .into_iter()
+        .cartesian_product([false, true])
+    {
+        let mut fixture = Fixture::new(3, 2).with_collection(2, 3);
+        fixture.join_node(create_location(3, 2));
+        start_maintenance(&mut fixture, node_ids);
+        if is_rebalance {
+            run_rebalance(&mut fixture, false);
+        } else {
+            fixture.run_command(fixture.get_planner().plan_rack_repair().unwrap());
+            fixture.run_until_idle();
+        }
+        for shard in fixture.map.iter_shards() {
+            assert_eq!(fixture.count_racks(&shard.replicas), 3);
+        }
+    }
+}
+
+#[test]
+fn rebalance_moves_no_replica_from_or_to_a_node_in_maintenance() {
+    for node_ids in [&[1, 2, 3][..], &[4]] {
+        let mut fixture = Fixture::new(3, 1).with_collection(8, 3);
+        fixture.join_node(create_location(3, 0));
+        assert_ne!(fixture.get_planner().plan_rebalance(false), []);
+        start_maintenance(&mut fixture, node_ids);
+        assert_eq!(fixture.get_planner().plan_rebalance(false), []);
+    }
+}
+
+#[test]
+fn rebuild_adds_no_second_replica_to_a_rack_in_maintenance() {
+    let mut fixture = Fixture::new(3, 3).with_collection(4, 3);
+    for index in [3, 4] {
+        fixture.join_node(create_location(index, index % 3));
+    }
+    start_maintenance(&mut fixture, &[1, 4]);
+    fixture.set_downtime(NodeId(3), REBUILD_DELAY);
+    fixture.run_until_idle();
+    assert!(fixture.count_replicas().into_keys().eq([1, 2, 5]));
+}
+
+#[test]
+fn lower_replication_factor_keeps_a_starting_replica_beside_draining_ones() {
+    for condition in [ReplicaCondition::Unreported, ReplicaCondition::CatchingUp] {
+        let mut fixture = Fixture::new(3, 1).with_collection(1, 3);
+        fixture.join_node(create_location(3, 0));
+        move_replica(&mut fixture, 0, 1, 4);
+        let new_replica = fixture.get_shard(0).find_replica(NodeId(4)).unwrap();
+        fixture.set_condition(4, condition);
+        let command = OperationCommand::SetDraining {
+            node_ids: [2, 3].map(NodeId).into(),
+            is_draining: true,
+        };
+        run_operation(&mut fixture, command);
+        fixture.set_replication_factor(1);
+        fixture.run_until_idle();
+        fixture.set_condition(4, ReplicaCondition::Healthy);
+        fixture.run_until_idle();
+        assert_eq!(fixture.get_shard(0).replicas, [new_replica]);
+    }
+}
+
 #[test]
 fn forecast_lists_the_moves_of_a_drain_or_why_it_cannot_proceed() {
     let mut fixture = Fixture::new(3, 1).with_collection(6, 3);

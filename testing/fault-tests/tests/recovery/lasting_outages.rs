@@ -179,7 +179,6 @@ fn confirmed_disk_serves_after_its_witness_is_rolled_back() {
 }
 
 #[test]
-#[should_panic(expected = "the status hides the refusal of new points")]
 fn status_reports_a_node_whose_points_fill_its_memory() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::new(&simulation, 3);
@@ -187,15 +186,27 @@ fn status_reports_a_node_whose_points_fill_its_memory() {
         cluster.start_hosts(|_| {}).await;
         Workload::create_collection(&cluster, NAME, 1, 3).await;
         let (host, mut keys) = (cluster.get_host(0), 0..100_000);
+        let nodes = fetch_overview(&host).await.nodes;
+        assert!(nodes.iter().all(|node| !node.is_memory_full));
         while !matches!(
             write_unrecorded_point(&host, keys.next().unwrap()).await,
             Err(Error::DiskFull(_))
         ) {}
         sleep(GUARANTEE_TIMEOUT).await;
-        let overview = format!("{:?}", fetch_overview(&host).await);
-        assert!(
-            overview.to_lowercase().contains("memory"),
-            "the status hides the refusal of new points: {overview}"
+        let (overview, full_id) = (
+            fetch_overview(&host).await,
+            cluster.get_host(2).get_node_id(),
+        );
+        let full_nodes = overview.nodes.iter().filter(|node| node.is_memory_full);
+        assert_eq!(
+            Vec::from_iter(full_nodes.map(|node| node.peer_id)),
+            [full_id]
+        );
+        let warnings = overview.list_warnings().into_iter();
+        let expected_message = format!("full on peers {full_id}, whose shards refuse new points");
+        assert_eq!(
+            Vec::from_iter(warnings.map(|warning| (warning.label, warning.message))),
+            [("Memory", expected_message)]
         );
     });
 }

@@ -28,6 +28,7 @@ mod overwritten_commands;
 mod partitioned_coordinators;
 mod pinned_wal;
 mod readiness;
+mod rebuild_targets;
 mod removals;
 mod repeated_recoveries;
 mod replica_health;

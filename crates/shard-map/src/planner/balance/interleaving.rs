@@ -116,18 +116,17 @@ impl Balancer<'_> {
         )
     }
 
-    /// Whether `moves` respect the racks, the pins, the free space and the size of a plan.
+    /// Whether `moves` respect the racks, the pins, the free space and memory, and the size of a plan.
     fn are_moves_allowed(&self, layout: &Layout, moves: &[Move]) -> bool {
         // A donor may receive all its new shards before it hands over one.
-        let mut reserved_byte_counts = BTreeMap::new();
+        let mut reservations = BTreeMap::new();
         let is_allowed = |&(shard_index, from_id, to_id): &Move| {
             let (planner, shard) = (self.planner, &layout.shards[shard_index]);
-            let byte_count = (reserved_byte_counts.entry(to_id))
-                .or_insert_with(|| self.reserved_byte_counts.get(&to_id).copied().unwrap_or(0));
-            let has_space = planner
-                .check_disk_space(shard.key, to_id, *byte_count)
-                .is_ok();
-            *byte_count += planner.estimate_required_bytes(shard.key);
+            let reserved = (reservations.entry(to_id))
+                .or_insert_with(|| self.reservations.get(&to_id).copied().unwrap_or_default());
+            let has_space = planner.check_capacity(shard.key, to_id, *reserved).is_ok()
+                && !planner.exceeds_point_limit(shard.key, to_id, *reserved);
+            *reserved += planner.estimate_reservation(shard.key, to_id);
             has_space
                 && shard.pinned_node_ids.is_disjoint(&[from_id, to_id].into())
                 && planner.compute_rack_gain(&shard.node_ids, from_id, to_id) >= 0

@@ -11,6 +11,7 @@ use std::{
 use itertools::Itertools;
 use liveshard_model::{GlobalShardId, NodeId};
 
+use super::capacity::Reservation;
 use crate::{
     Collection, Command, NodeState, OperationCommand, Planner, TransferCause, TransferRequest,
 };
@@ -120,7 +121,7 @@ impl Planner<'_> {
         goals: &[Goal],
     ) -> (Balancer<'_>, Vec<Layout>) {
         let target_ids = target_ids
-            .filter(|&id| self.is_eligible_for_balancing(id))
+            .filter(|&id| self.is_eligible_for_rack_repair(id))
             .collect_vec();
         let mut layouts = (self.map.collections.values())
             .map(|collection| Layout::new(collection, ignores_pins))
@@ -132,7 +133,7 @@ impl Planner<'_> {
                 .iter_shards()
                 .flat_map(|shard| shard.list_node_ids())
                 .collect(),
-            reserved_byte_counts: BTreeMap::new(),
+            reservations: BTreeMap::new(),
             requests: Vec::new(),
         };
         for &goal in goals {
@@ -145,9 +146,12 @@ impl Planner<'_> {
 
     /// Whether the node may give and receive replicas for balance.
     fn is_eligible_for_balancing(&self, node_id: NodeId) -> bool {
-        self.has_state(node_id, NodeState::Active)
-            && self.is_reachable(node_id)
-            && self.map.nodes[&node_id].max_maintenance_downtime.is_none()
+        self.is_eligible_for_rack_repair(node_id) && !self.is_in_maintenance(node_id)
+    }
+
+    /// Includes the nodes in maintenance, because the reboot of a rack stops the shards that depend on it.
+    fn is_eligible_for_rack_repair(&self, node_id: NodeId) -> bool {
+        self.has_state(node_id, NodeState::Active) && self.is_reachable(node_id)
     }
 
     /// Returns by how much a move reduces the pairs of `node_ids` that share a rack.
@@ -244,7 +248,7 @@ impl CandidateMove {
 struct Balancer<'a> {
     planner: Planner<'a>,
     total_counts: ReplicaCounts,
-    reserved_byte_counts: BTreeMap<NodeId, u64>,
+    reservations: BTreeMap<NodeId, Reservation>,
     requests: Vec<TransferRequest>,
 }
 
@@ -280,21 +284,21 @@ impl Balancer<'_> {
 
     fn find_best_move(&self, layout: &Layout, to_id: NodeId, goal: Goal) -> Option<CandidateMove> {
         let planner = self.planner;
-        let reserved_byte_count = self.reserved_byte_counts.get(&to_id).copied().unwrap_or(0);
+        let reserved = self.reservations.get(&to_id).copied().unwrap_or_default();
         (layout.shards.iter().enumerate())
             .filter(|(_, shard)| {
                 !shard.node_ids.contains(&to_id)
                     && !shard.pinned_node_ids.contains(&to_id)
                     && (goal != Goal::RackSeparation || !shard.has_operator_pins)
-                    && planner
-                        .check_disk_space(shard.key, to_id, reserved_byte_count)
-                        .is_ok()
+                    && planner.check_capacity(shard.key, to_id, reserved).is_ok()
             })
             .flat_map(|(shard_index, shard)| {
+                let accepts_balancing = planner.is_eligible_for_balancing(to_id)
+                    && !planner.exceeds_point_limit(shard.key, to_id, reserved);
                 (shard.node_ids.iter().copied())
                     .filter(move |&id| {
                         !shard.pinned_node_ids.contains(&id)
-                            && planner.is_eligible_for_balancing(id)
+                            && planner.is_eligible_for_rack_repair(id)
                     })
                     .map(move |from_id| CandidateMove {
                         rack_gain: planner.compute_rack_gain(&shard.node_ids, from_id, to_id),
@@ -304,6 +308,10 @@ impl Balancer<'_> {
                             - self.total_counts.get_count(to_id),
                         shard_index,
                         from_id,
+                    })
+                    .filter(move |candidate| {
+                        candidate.rack_gain > 0
+                            || accepts_balancing && !planner.is_in_maintenance(candidate.from_id)
                     })
             })
             .max()
@@ -322,8 +330,8 @@ impl Balancer<'_> {
         shard.pinned_node_ids.extend([from_id, to_id]);
         layout.counts.record_move(from_id, to_id);
         self.total_counts.record_move(from_id, to_id);
-        *self.reserved_byte_counts.entry(to_id).or_default() +=
-            self.planner.estimate_required_bytes(shard.key);
+        *self.reservations.entry(to_id).or_default() +=
+            self.planner.estimate_reservation(shard.key, to_id);
         self.requests.push(TransferRequest {
             global_shard_id: shard.key,
             added_node_id: Some(to_id),

@@ -50,9 +50,9 @@ impl Scheduler<'_> {
             })
     }
 
-    /// The best targets share a rack with the fewest replicas of the shard, then are not slow, and
-    /// then hold the fewest replicas. While they are all busy the shard waits, because its placement
-    /// outlasts the delay.
+    /// The best targets share a rack with the fewest replicas of the shard, then keep memory for new
+    /// points, are not slow and not in maintenance, and then hold the fewest replicas. While they are
+    /// all busy the shard waits, because its placement outlasts the delay.
     pub(super) fn select_target(
         &mut self,
         shard: &Shard,
@@ -66,10 +66,19 @@ impl Scheduler<'_> {
                 .copied()
                 .unwrap_or(0)
         };
+        // A target that has exhausted its attempts waits until all others have exhausted theirs.
+        let count_failed_rounds = |node_id| {
+            let expired_counts = &planner.observations.expired_failure_counts;
+            let expired_count = expired_counts.get(&(shard.key, node_id));
+            expired_count.map_or(0, |count| count / MAX_TARGET_FAILURE_COUNT)
+        };
         let mut best_rack_targets = (self.iter_candidates(shard))
-            .filter(|&id| self.has_disk_space(shard, id))
+            .filter(|&id| self.has_capacity(shard, id))
             .filter(|&id| get_failure_count(id) < MAX_TARGET_FAILURE_COUNT)
-            .min_set_by_key(|&id| self.count_rack_replicas(shard, id, removed_node_id));
+            .min_set_by_key(|&id| {
+                let rack_replica_count = self.count_rack_replicas(shard, id, removed_node_id);
+                (count_failed_rounds(id), rack_replica_count)
+            });
         if let Some(RequeuedTransfer {
             request,
             staged_replica,
@@ -79,7 +88,9 @@ impl Scheduler<'_> {
             && planner.has_state(staged_id, NodeState::Active)
             && planner.is_reachable(staged_id)
             && shard.find_replica(staged_id).is_none()
+            && self.has_capacity(shard, staged_id)
             && get_failure_count(staged_id) < MAX_TARGET_FAILURE_COUNT
+            && count_failed_rounds(staged_id) == 0
         {
             // Reusing the staged files consumes the requeued transfer, so an operator's transfer
             // is reused only if it has the same effect.
@@ -98,12 +109,21 @@ impl Scheduler<'_> {
                 || planner.has_state(id, NodeState::Draining) && planner.is_reachable(id)
         }) && let Some(target_id) = self.select_aligned_target(shard, &best_rack_targets)
             && get_failure_count(target_id) == 0
+            && !planner.exceeds_point_limit(shard.key, target_id, self.get_load(target_id).reserved)
         {
             return Some(target_id);
         }
         let best_targets = (best_rack_targets.into_iter())
             .filter(|&id| !planner.is_unreachable_for(id, TARGET_CONNECT_TIMEOUT))
-            .min_set_by_key(|&id| (planner.is_slow(id), self.get_load(id).replica_count));
+            .min_set_by_key(|&id| {
+                let load = self.get_load(id);
+                (
+                    planner.exceeds_point_limit(shard.key, id, load.reserved),
+                    planner.is_slow(id),
+                    planner.is_in_maintenance(id),
+                    load.replica_count,
+                )
+            });
         (best_targets.into_iter())
             .filter(|&id| planner.is_reachable(id) && get_failure_count(id) == 0)
             .min_by_key(|&id| self.get_load(id).incoming)

@@ -7,8 +7,9 @@ mod slow_replicas;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use liveshard_model::{GlobalShardId, NodeId, TransferId};
+use liveshard_model::{GlobalShardId, NodeId, ReplicaCondition, TransferId};
 
+use super::capacity::Reservation;
 use crate::{Command, NodeState, Planner, Shard, TransferCause, TransferRequest};
 
 /// Includes the transfers that the current pass has started.
@@ -18,7 +19,7 @@ struct NodeLoad {
     replica_count: usize,
     incoming: UsedSlots,
     outgoing: UsedSlots,
-    reserved_byte_count: u64,
+    reserved: Reservation,
 }
 
 /// The least value is the best choice for any transfer.
@@ -89,8 +90,14 @@ impl<'a> Scheduler<'a> {
             aligned_targets: BTreeMap::new(),
             commands: Vec::new(),
         };
-        for replica in planner.map.iter_shards().flat_map(|shard| &shard.replicas) {
-            scheduler.edit_load(replica.node_id).replica_count += 1;
+        for shard in planner.map.iter_shards() {
+            for replica in &shard.replicas {
+                let load = scheduler.edit_load(replica.node_id);
+                load.replica_count += 1;
+                // The replica is loading, or is newer than the node's report.
+                load.reserved.memory_bytes +=
+                    planner.estimate_uncharged_memory(shard.key, replica.node_id);
+            }
         }
         let shard_keys = planner.map.iter_shards().map(|shard| shard.key);
         (scheduler.busy_shards).extend(
@@ -189,11 +196,19 @@ impl<'a> Scheduler<'a> {
         if shard.replicas.len() < expected_count {
             self.start_addition(shard, None, TransferCause::ReplicationFactor);
         } else if shard.replicas.len() > expected_count && !self.is_drop_next_in_queue(shard) {
+            let has_draining_replica = self.find_draining_node(shard).is_some();
             let surplus_id = shard.list_node_ids().into_iter().max_by_key(|&node_id| {
+                let condition = self.planner.get_replica_condition(node_id, shard.key);
+                // The drop of a draining replica waits for a starting one, which may be newer than
+                // its node's report. Dropping that one instead would cost the drain another copy.
                 (
                     self.planner.get_downtime(node_id),
-                    self.planner.get_replica_condition(node_id, shard.key),
+                    match condition.is_starting() && has_draining_replica {
+                        true => ReplicaCondition::Healthy,
+                        false => condition,
+                    },
                     !self.planner.has_state(node_id, NodeState::Active),
+                    condition,
                     self.count_rack_replicas(shard, node_id, None),
                     self.get_load(node_id).replica_count,
                 )
@@ -220,10 +235,19 @@ impl<'a> Scheduler<'a> {
     }
 
     fn schedule_drain(&mut self, shard: &Shard) {
-        let is_draining = |node_id| self.planner.has_state(node_id, NodeState::Draining);
-        if let Some(node_id) = find_node(shard, is_draining) {
+        let planner = self.planner;
+        let is_starting = |id| planner.get_replica_condition(id, shard.key).is_starting();
+        if let Some(node_id) = self.find_draining_node(shard)
+            // The drop of a surplus replica follows once the others have started.
+            && (shard.replicas.len() <= planner.get_expected_replica_count(shard)
+                || find_node(shard, is_starting).is_none())
+        {
             self.start_addition(shard, Some(node_id), TransferCause::Drain);
         }
+    }
+
+    fn find_draining_node(&self, shard: &Shard) -> Option<NodeId> {
+        find_node(shard, |id| self.planner.has_state(id, NodeState::Draining))
     }
 
     fn start_addition(
@@ -286,7 +310,7 @@ impl<'a> Scheduler<'a> {
 
     fn can_receive(&self, shard: &Shard, node_id: NodeId, cause: TransferCause) -> bool {
         self.has_free_slot(self.get_load(node_id).incoming, cause)
-            && self.has_disk_space(shard, node_id)
+            && self.has_capacity(shard, node_id)
     }
 
     /// A rebuild suspends all other transfers in its slots (`ShardMap::is_transfer_suspended`).
@@ -298,12 +322,9 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    fn has_disk_space(&self, shard: &Shard, node_id: NodeId) -> bool {
-        let reserved_byte_count = self.get_load(node_id).reserved_byte_count;
-        (self
-            .planner
-            .check_disk_space(shard.key, node_id, reserved_byte_count))
-        .is_ok()
+    fn has_capacity(&self, shard: &Shard, node_id: NodeId) -> bool {
+        let reserved = self.get_load(node_id).reserved;
+        (self.planner.check_capacity(shard.key, node_id, reserved)).is_ok()
     }
 
     fn get_load(&self, node_id: NodeId) -> NodeLoad {
@@ -319,12 +340,10 @@ impl<'a> Scheduler<'a> {
             .insert(request.global_shard_id, *request);
         self.aligned_targets.clear();
         if let Some(node_id) = request.added_node_id {
-            let byte_count = self
-                .planner
-                .estimate_required_bytes(request.global_shard_id);
+            let reservation = (self.planner).estimate_reservation(request.global_shard_id, node_id);
             let load = self.edit_load(node_id);
             load.replica_count += 1;
-            load.reserved_byte_count += byte_count;
+            load.reserved += reservation;
         }
         if let Some(node_id) = request.removed_node_id {
             self.edit_load(node_id).replica_count -= 1;
