@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use liveshard_cluster::Cluster;
 use liveshard_model::{Error, GlobalShardId, NodeId, PointId, ShardId};
 use liveshard_replica::{ShardCommand, ShardResponse};
-use liveshard_replication::{ProposeError, Replication};
+use liveshard_replication::{OverloadCause, ProposeError, Replication};
 use liveshard_routing::{
     CollectionError, CollectionResult, ResolvedCollection, ShardBackoff, get_placement,
 };
@@ -14,15 +14,18 @@ use liveshard_shard_map::Shard;
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
     proposal_server::{Proposal, ProposalFailure, ProposalResult, ProposalServer},
     serving::propose_locally,
 };
 
-/// A failed leader ends an attempt much sooner. This allows for a large write on a slow disk.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Limits the wait for a command that may be in the log. A failed leader ends an attempt much sooner,
+/// so this only has to exceed the time of the largest write on busy replicas.
+const OUTCOME_TIMEOUT: Duration = Duration::from_mins(5);
+/// Limits the time in the queues of successive leaders, for a command that none has logged.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A replica that has held a command for this long was the leader. Others answer at once.
 const MIN_LEADER_WAIT: Duration = Duration::from_secs(1);
 /// Extends the timeouts of a large command, which each attempt sends again.
@@ -100,7 +103,6 @@ pub async fn propose_to_shard(
         false,
     );
     let mut attempt_count = 0;
-    let mut attempt_timeout;
     let start_time = Instant::now();
     let (node_id, failure) = loop {
         let shard = match get_placement(&proposer.cluster, resolved) {
@@ -116,9 +118,9 @@ pub async fn propose_to_shard(
             Err(error) => return Err(error),
         };
         let node_id = choose_node(proposer, &shard, hint, attempt_count);
-        attempt_timeout = ATTEMPT_TIMEOUT + get_extra_time();
         let attempt_start_time = Instant::now();
-        let failure = match send_proposal(proposer, node_id, &proposal, attempt_timeout).await {
+        let deadline = start_time + OUTCOME_TIMEOUT + get_extra_time();
+        let failure = match send_proposal(proposer, node_id, &proposal, deadline).await {
             Ok((index, response)) => {
                 if cached_hint != Some(node_id) {
                     store_leader_hint(proposer, global_shard_id, node_id);
@@ -137,16 +139,19 @@ pub async fn propose_to_shard(
         };
         attempt_count += 1;
         may_take_effect |= failure.may_take_effect();
-        if failure.find_capacity_remedy().is_some() {
+        if failure.find_capacity_remedy().is_some() || matches!(failure, ProposalFailure::Timeout) {
             break (node_id, failure);
         }
-        // The time at a leader that has then handed over was no outage.
-        if let ProposalFailure::Propose(
-            ProposeError::NotLeader { .. } | ProposeError::UnknownOutcome,
-        ) = failure
-            && attempt_start_time.elapsed() >= MIN_LEADER_WAIT
-            && start_time.elapsed() < attempt_timeout
+        // The time at a working leader was no outage. A full queue does not answer a retry of a
+        // logged command.
+        if attempt_start_time.elapsed() >= MIN_LEADER_WAIT
+            && (is_leadership_loss(&failure) || may_take_effect && failure.is_overload())
         {
+            let timeout = QUEUE_TIMEOUT + get_extra_time();
+            if !may_take_effect && start_time.elapsed() >= timeout {
+                let error = ProposeError::Overloaded(OverloadCause::QueueTimeout { timeout });
+                break (node_id, error.into());
+            }
             backoff = ShardBackoff::with_extra_time(get_extra_time());
         }
         hint = match failure {
@@ -164,7 +169,8 @@ pub async fn propose_to_shard(
     };
     let cause = match &failure {
         ProposalFailure::Timeout => {
-            format!("proposal to peer {node_id} timed out after {attempt_timeout:?}")
+            let duration = start_time.elapsed();
+            format!("proposal to peer {node_id} timed out after {duration:.0?}")
         }
         failure => failure.to_string(),
     };
@@ -185,6 +191,13 @@ pub async fn propose_to_shard(
             "{subject} has no leader with a quorum, and refused the write: {cause}"
         ))
     }))
+}
+
+fn is_leadership_loss(failure: &ProposalFailure) -> bool {
+    matches!(
+        failure,
+        ProposalFailure::Propose(ProposeError::NotLeader { .. } | ProposeError::UnknownOutcome)
+    )
 }
 
 /// Without a usable hint, tries the live replicas round-robin, starting with the preferred leader.
@@ -210,7 +223,7 @@ async fn send_proposal(
     proposer: &Proposer,
     node_id: NodeId,
     proposal: &Proposal,
-    attempt_timeout: Duration,
+    deadline: Instant,
 ) -> ProposalResult {
     let attempt = async {
         if node_id == proposer.cluster.get_node_id() {
@@ -219,7 +232,7 @@ async fn send_proposal(
             proposer.transport.call(node_id, proposal).await?
         }
     };
-    timeout(attempt_timeout, attempt)
+    timeout_at(deadline, attempt)
         .await
         .map_err(|_| ProposalFailure::Timeout)?
 }

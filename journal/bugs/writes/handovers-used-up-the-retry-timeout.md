@@ -14,6 +14,20 @@ the time in the queues of working leaders.
 **Fix.** An attempt that a leader has held for a second, and that ends with its handover, restarts that timeout. It does so only within the
 60 s that one attempt may take. The first version covered only `NotLeader`, and 2 of 4 runs then failed with an entry that was appended but not applied.
 
+**It failed again in CI,** when the host took a third of the CPU time. The four writes then took over 60 s instead of 18 s, and three got 504 "the replica is not
+the leader" after 62 and 72 s. Three mistakes remained:
+
+- The handovers restarted the timeout only for 60 s, so a write that all replicas were applying failed at 70 s, and at 120 s on an only replica.
+- The retry of a logged write passes the next leader's queue again. If that refused it, the client got 504.
+- A write that had only waited in queues got 503 "no leader with a quorum".
+
+**Second fix.** A write that may be in the log waits for its outcome for 5 minutes, through handovers and full queues. One that no leader has logged gets 429 after 60 s
+in their queues. An outage still ends a write after 10 s. A timeout by the write's cost was rejected by reasoning: the coordinator does not know the size of the points
+that an update rewrites, nor the writes ahead of it.
+
+**Cost.** If all replicas hang while they run, a client without a `timeout` waits for 5 minutes instead of 1 or 2.
+
 **What remains.** The handovers are useless when all replicas are equally busy.
 
-**Test.** `payload_updates_stay_within_a_memory_limit_that_was_set_before_the_start`, which fails without the fix under `taskset -c 0`.
+**Test.** `payload_updates_stay_within_a_memory_limit_that_was_set_before_the_start`, which fails without the first fix under `taskset -c 0`.
+The simulated `write_timeouts.rs` shows the second.
