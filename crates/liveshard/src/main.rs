@@ -14,6 +14,7 @@ mod huge_pages;
 mod logging;
 mod operator;
 mod peer_markers;
+mod private_files;
 mod recover;
 mod security;
 mod serve;
@@ -41,14 +42,8 @@ enum Command {
     Demo,
 }
 
-/// Extends the umask, so that new files and directories are closed to users outside their group.
-fn deny_access_to_other_users() {
-    use rustix::{fs::Mode, process::umask};
-    umask(umask(Mode::RWXO) | Mode::RWXO);
-}
-
 fn main() -> anyhow::Result<()> {
-    deny_access_to_other_users();
+    private_files::deny_access_to_other_users();
     liveshard_runtime::set_allocator_purge(allocator::purge_arenas);
     match settings::parse_command()? {
         Command::Serve(options) => serve::run_server(*options),

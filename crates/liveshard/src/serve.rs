@@ -276,6 +276,7 @@ async fn serve_until_exit(
     };
     let runtime = Runtime::from_host_with_limits(&options.data_dir, disk_limits)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
+    crate::private_files::restrict_data_directory(&options.data_dir);
     crate::huge_pages::configure_huge_pages(runtime.get_available_memory_bytes());
     let runtime = options.security.secure_network(runtime)?;
     let server = Server::new(runtime.clone(), server_options);

@@ -198,8 +198,8 @@ async fn other_users_have_no_access_to_data_and_backups() -> anyhow::Result<()> 
         LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 1)).await?;
     let node = &mut cluster.get_nodes_mut()[0];
     node.kill_process();
-    // The harness has created the data directory itself.
-    let data_entries = walkdir::WalkDir::new(&node.get_config().data_directory).min_depth(1);
+    // The harness has created the data directory itself, as an operator or an earlier release does.
+    let data_entries = walkdir::WalkDir::new(&node.get_config().data_directory);
     let mut paths = vec![store_path];
     paths.extend(
         data_entries
