@@ -13,6 +13,14 @@ use super::{
 /// The tolerated clock difference for the claims `exp` and `nbf`, as in Qdrant.
 const LEEWAY_SECONDS: u64 = 30;
 
+/// What the headers of a request prove.
+pub(super) enum Authentication {
+    Complete,
+    /// The token may be revoked, which only the check of its `value_exists` shows.
+    Pending,
+    Failed,
+}
+
 /// Without any key, requests need no credential.
 #[derive(Clone, Default)]
 pub struct ApiKeys {
@@ -63,8 +71,15 @@ impl ApiKeys {
         self.hashes.is_empty()
     }
 
-    pub(super) fn is_authenticated(&self, headers: &HeaderMap) -> bool {
-        self.is_empty() || self.read_credential(headers).is_ok()
+    pub(super) fn authenticate_request(&self, headers: &HeaderMap) -> Authentication {
+        if self.is_empty() {
+            return Authentication::Complete;
+        }
+        match self.read_credential(headers) {
+            Ok(credential) if credential.required_point.is_some() => Authentication::Pending,
+            Ok(_) => Authentication::Complete,
+            Err(_) => Authentication::Failed,
+        }
     }
 
     fn find_grant(&self, key: &[u8]) -> Option<&Grant> {

@@ -70,6 +70,10 @@ impl BodyMeter {
         meter
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.state.lock().byte_count
+    }
+
     /// Returns the limit at which the body failed, and the unread rest of the body.
     pub fn take_refusal(&self) -> Option<(Refusal, Body)> {
         self.state.lock().refusal.take()

@@ -36,8 +36,14 @@ use tokio::{
 use tokio_util::{either::Either, sync::CancellationToken, task::TaskTracker};
 
 use super::{
-    LIVENESS_TEXT, Protocol, Server, anonymous::ClientConnection, corking::CorkedStream,
-    guard::Refusal, metered_reader::MeteredReader, response_body::attach_reservation,
+    LIVENESS_TEXT, Protocol, Server,
+    anonymous::{AnonymousRequest, ClientConnection},
+    api_keys::Authentication,
+    connection_memory::ConnectionMemory,
+    corking::CorkedStream,
+    guard::Refusal,
+    metered_reader::MeteredReader,
+    response_body::attach_reservation,
     unsent_responses::UnsentResponses,
 };
 
@@ -160,6 +166,24 @@ async fn refuse_connection(connection: Connection) {
     let _ = timeout(REFUSED_CONNECTION_TIMEOUT, connection).await;
 }
 
+/// An extension of a request without a proven credential. It lives until the response has been sent.
+pub(super) struct UnauthenticatedRequest {
+    client: Arc<ClientConnection>,
+    memory: Arc<ConnectionMemory>,
+    _anonymous_request: AnonymousRequest,
+}
+
+impl UnauthenticatedRequest {
+    pub fn complete_authentication(&self) {
+        authenticate_connection(&self.client, &self.memory);
+    }
+}
+
+fn authenticate_connection(client: &ClientConnection, memory: &ConnectionMemory) {
+    client.set_authenticated();
+    memory.record_read(0, false);
+}
+
 /// Connection errors are the client's to report, so they are not logged.
 async fn serve_connection(connection: Connection, router: Router) {
     let Connection {
@@ -219,21 +243,33 @@ async fn serve_connection(connection: Connection, router: Router) {
         .max_local_error_reset_streams(None);
     let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
     let unsent_responses = UnsentResponses::default();
-    let service = service_fn(|request: Request<_>| {
+    let service = service_fn(|mut request: Request<_>| {
         has_request.store(true, Relaxed);
         let (server, is_http1) = (server.clone(), request.version() < Version::HTTP_2);
-        let mut anonymous_request = None;
-        if server.options.api_keys.is_authenticated(request.headers()) {
-            client.set_authenticated();
-            memory.record_read(0, false);
-        } else {
-            anonymous_request = client.begin_anonymous_request();
-            if anonymous_request.is_none() {
-                let (version, body) = (request.version(), Body::new(request.into_body()));
-                let refusal = protocol.refuse_request(Refusal::AnonymousRequests, version, body);
-                return refusal.map(Ok).boxed().left_future();
-            }
-        }
+        let unauthenticated_request =
+            match (server.options.api_keys).authenticate_request(request.headers()) {
+                Authentication::Complete => {
+                    authenticate_connection(&client, &memory);
+                    None
+                }
+                // Behind a proxy, clients without a key must not use up the requests of tokens.
+                Authentication::Pending if !client.is_anonymous() => None,
+                Authentication::Pending | Authentication::Failed => {
+                    let Some(anonymous_request) = client.begin_anonymous_request() else {
+                        let (version, body) = (request.version(), Body::new(request.into_body()));
+                        let refusal =
+                            protocol.refuse_request(Refusal::AnonymousRequests, version, body);
+                        return refusal.map(Ok).boxed().left_future();
+                    };
+                    let unauthenticated_request = Arc::new(UnauthenticatedRequest {
+                        client: client.clone(),
+                        memory: memory.clone(),
+                        _anonymous_request: anonymous_request,
+                    });
+                    (request.extensions_mut()).insert(unauthenticated_request.clone());
+                    Some(unauthenticated_request)
+                }
+            };
         let unsent_responses = unsent_responses.clone();
         let response = router.call(request).map_ok(move |mut response| {
             if !is_http1 {
@@ -243,8 +279,8 @@ async fn serve_connection(connection: Connection, router: Router) {
             {
                 (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            match anonymous_request {
-                Some(request) => attach_reservation(response, Arc::new(request)),
+            match unauthenticated_request {
+                Some(request) => attach_reservation(response, request),
                 None => response,
             }
         });

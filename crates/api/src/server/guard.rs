@@ -18,7 +18,7 @@ use axum::{
     response::Response,
 };
 use futures::StreamExt;
-use liveshard_model::{Error, Filter, Projection, ScrollRequest, Service};
+use liveshard_model::{Error, Service};
 use liveshard_runtime::{RequestScope, request_scope::reserve_memory};
 use percent_encoding::percent_decode_str;
 use tonic::Code;
@@ -33,6 +33,7 @@ use super::{
     grant::{Access, Credential, Grant},
     memory_backstop::admit_by_memory,
     response_body::attach_scope,
+    token_check::check_token,
 };
 use crate::{
     client_context::ClientContext,
@@ -135,79 +136,50 @@ impl Protocol {
         let mut timer = RequestTimer::new(&server, self, &request);
         let version = request.version();
         let raw_body = request.extensions_mut().remove::<RawBody>();
-        let admission = match self.admit_request(&server, &request) {
-            Ok((
-                access,
-                body_kind,
-                Credential {
-                    grant,
-                    required_point: Some(point),
-                },
-            )) => (Box::pin(require_point(&server, service, *point)).await)
-                .map(|()| (access, body_kind, grant)),
-            admission => admission
-                .map(|(access, body_kind, credential)| (access, body_kind, credential.grant)),
-        };
-        let admission = admission.and_then(|(access, body_kind, grant)| {
-            let permit = admit_by_memory(&server, access, body_kind, &request)?;
-            Ok((access, body_kind, grant, permit))
-        });
-        let (refusal, body) = match admission {
-            Err(refusal) => (refusal, request.into_body()),
-            Ok((access, body_kind, grant, _permit)) => {
-                let meter = BodyMeter::attach_meter(server.clone(), body_kind, &mut request);
-                let result = match body_kind {
-                    BodyKind::Buffered => {
-                        self.run_in_scope(&server, &mut timer, access, grant, request, next)
-                            .await
-                    }
-                    BodyKind::Streamed => run_upload(&server, request, next).await,
-                    BodyKind::Public => Ok(next.run(request).await),
-                };
-                match (meter.take_refusal(), result) {
-                    (Some(refusal), _) => refusal,
-                    (None, Err(refusal)) => (refusal, Body::empty()),
-                    (None, Ok(response)) => return timer.record_response(response),
+        let admission =
+            (self.admit_request(&server, &request)).and_then(|(access, body_kind, credential)| {
+                let permit = admit_by_memory(&server, access, body_kind, &request)?;
+                Ok((access, body_kind, credential, permit))
+            });
+        let (refusal, body) = 'refusal: {
+            let (access, body_kind, credential, _permit) = match admission {
+                Ok(admission) => admission,
+                Err(refusal) => break 'refusal (refusal, request.into_body()),
+            };
+            let meter = BodyMeter::attach_meter(server.clone(), body_kind, &mut request);
+            // Only buffered requests have a timeout.
+            let deadline = (body_kind == BodyKind::Buffered)
+                .then(|| Deadline::from_request(self, &mut request));
+            let deadline = match deadline.transpose() {
+                Ok(deadline) => deadline,
+                Err(refusal) => break 'refusal (refusal, request.into_body()),
+            };
+            if let Some(point) = credential.required_point {
+                let check = check_token(&server, service, *point, deadline.as_ref(), &mut request);
+                if let Err(refusal) = Box::pin(check).await {
+                    break 'refusal (meter.take_refusal())
+                        .unwrap_or((refusal, request.into_body()));
                 }
+            }
+            let result = match (deadline, body_kind) {
+                (Some(deadline), _) => {
+                    let (grant, response) = (credential.grant, next.run(request));
+                    run_in_scope(
+                        &server, &mut timer, access, grant, deadline, &meter, response,
+                    )
+                    .await
+                }
+                (None, BodyKind::Streamed) => run_upload(&server, request, next).await,
+                (None, _) => Ok(next.run(request).await),
+            };
+            match (meter.take_refusal(), result) {
+                (Some(refusal), _) => refusal,
+                (None, Err(refusal)) => (refusal, Body::empty()),
+                (None, Ok(response)) => return timer.record_response(response),
             }
         };
         let body = raw_body.map_or(body, RawBody::into_body);
         timer.record_response(self.refuse_request(refusal, version, body).await)
-    }
-
-    /// An expired request is dropped, which also cancels its calls to other nodes.
-    async fn run_in_scope(
-        self,
-        server: &Arc<Server>,
-        timer: &mut RequestTimer<'_>,
-        access: Access,
-        grant: Grant,
-        mut request: Request,
-        next: Next,
-    ) -> Result<Response, Refusal> {
-        let deadline = Deadline::from_request(self, &mut request)?;
-        let scope = RequestScope::new(&server.runtime);
-        let trace = RequestTrace::new(server.clone(), scope.clone());
-        timer.trace = Some(trace.clone());
-        let client = ClientContext {
-            grant,
-            access,
-            timeout: deadline
-                .find_parameter()
-                .map_or_else(OnceLock::new, OnceLock::from),
-            migration_token: OnceLock::new(),
-            usage: server.usage.clone(),
-            trace,
-        };
-        let response = tokio::select! {
-            biased;
-            response = scope.run_request(client.run_request(next.run(request))) => response,
-            timeout = deadline.wait_for_expiry() => return Err(match access.is_write() {
-                true => Refusal::WriteTimeout(timeout),
-                false => Refusal::ReadTimeout(timeout),
-            }),
-        };
-        Ok(attach_scope(response, scope, server))
     }
 
     fn admit_request(
@@ -316,29 +288,42 @@ fn find_collection_name(path: &str) -> Option<Cow<'_, str>> {
     percent_decode_str(segment).decode_utf8().ok()
 }
 
-/// Checks the `value_exists` claim of a JWT.
-async fn require_point(
-    server: &Server,
-    service: Arc<dyn Service>,
-    (name, filter): (String, Filter),
-) -> Result<(), Refusal> {
-    let request = ScrollRequest {
-        filter,
-        start_id: None,
-        limit: 1,
-        projection: Projection::default(),
-    };
+/// An expired request is dropped, which also cancels its calls to other nodes.
+async fn run_in_scope(
+    server: &Arc<Server>,
+    timer: &mut RequestTimer<'_>,
+    access: Access,
+    grant: Grant,
+    deadline: Deadline,
+    meter: &BodyMeter,
+    response: impl Future<Output = Response> + Send + 'static,
+) -> Result<Response, Refusal> {
     let scope = RequestScope::new(&server.runtime);
-    match scope
-        .run_request(async move { service.scroll_points(&name, request).await })
-        .await
-    {
-        Ok(page) if !page.records.is_empty() => Ok(()),
-        Ok(_) | Err(Error::NotFound(_)) => Err(Refusal::InvalidToken(
-            "no point matches its `value_exists`".into(),
-        )),
-        Err(error) => Err(Refusal::UncheckedToken(error)),
+    // The check of a token can have read a part of the body.
+    if let byte_count @ 1.. = meter.get_byte_count() {
+        scope.charge_memory(byte_count)?;
     }
+    let trace = RequestTrace::new(server.clone(), scope.clone());
+    timer.trace = Some(trace.clone());
+    let client = ClientContext {
+        grant,
+        access,
+        timeout: deadline
+            .find_parameter()
+            .map_or_else(OnceLock::new, OnceLock::from),
+        migration_token: OnceLock::new(),
+        usage: server.usage.clone(),
+        trace,
+    };
+    let response = tokio::select! {
+        biased;
+        response = scope.run_request(client.run_request(response)) => response,
+        timeout = deadline.wait_for_expiry() => return Err(match access.is_write() {
+            true => Refusal::WriteTimeout(timeout),
+            false => Refusal::ReadTimeout(timeout),
+        }),
+    };
+    Ok(attach_scope(response, scope, server))
 }
 
 async fn run_upload(server: &Server, request: Request, next: Next) -> Result<Response, Refusal> {

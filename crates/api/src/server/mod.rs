@@ -16,6 +16,7 @@ mod metered_reader;
 mod raw_body;
 mod response_body;
 mod tls;
+mod token_check;
 mod unsent_responses;
 
 use std::{

@@ -1,23 +1,30 @@
 //! JWTs, and the access that each route and gRPC method requires.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use liveshard_api::ServerOptions;
 use prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, MethodDescriptor};
+use qdrant_client::qdrant::{CountPoints, CountPointsBuilder};
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+use tonic::Code;
 use tower::ServiceExt;
 
-use crate::harness::Harness;
+use crate::harness::{Harness, assert_status};
 
 const SECRET: &str = "secret";
+const TEST_TIMEOUT: Duration = Duration::from_mins(1);
 
 /// The requirement, the method and the path of each route.
 const ROUTES: &str = include_str!("route_access.txt");
 
 async fn start_with_secret() -> Harness {
-    let mut options = ServerOptions::default();
+    add_secret_and_start(ServerOptions::default()).await
+}
+
+async fn add_secret_and_start(mut options: ServerOptions) -> Harness {
     options.api_keys.add_read_write_key("writer").unwrap();
     options.api_keys.add_read_only_key("reader").unwrap();
     options.api_keys.add_jwt_secret("former").unwrap();
@@ -203,4 +210,63 @@ async fn invalid_tokens_are_refused() {
         );
     }
     assert_eq!(*harness.service.calls.lock(), []);
+}
+
+fn create_revocable_token() -> String {
+    let condition = json!({"collection": "c", "matches": [{"key": "id", "value": 7}]});
+    let claims = json!({"access": "r", "value_exists": condition});
+    sign_claims(claims, Algorithm::HS256, SECRET)
+}
+
+fn build_count_request(name: &str, token: &str) -> tonic::Request<CountPoints> {
+    let mut request = tonic::Request::new(CountPointsBuilder::new(name).build());
+    (request.metadata_mut()).insert("api-key", token.parse().unwrap());
+    request
+}
+
+#[tokio::test]
+async fn check_of_a_token_ends_at_the_timeout_of_its_request() {
+    let (harness, token) = (start_with_secret().await, create_revocable_token());
+    let _failpoint_guard = harness.service.failpoint.write().await;
+    let response = fetch_response(&harness, "POST C/points/count?timeout=1", json!({}), &token);
+    assert_eq!(timeout(TEST_TIMEOUT, response).await.unwrap().0, 408);
+}
+
+#[tokio::test]
+async fn body_counts_as_in_flight_during_the_check_of_its_token() {
+    let harness = add_secret_and_start(ServerOptions {
+        max_inflight_body_bytes: 1000.try_into().unwrap(),
+        ..ServerOptions::default()
+    })
+    .await;
+    let (mut client, token) = (harness.points.clone(), create_revocable_token());
+    let failpoint_guard = harness.service.failpoint.write().await;
+    let small_call = tokio::spawn({
+        let (mut client, request) = (client.clone(), build_count_request("c", &token));
+        async move { client.count(request).await }
+    });
+    harness.service.call_started.notified().await;
+    let large_call = client.count(build_count_request(&"c".repeat(2000), &token));
+    let result = timeout(TEST_TIMEOUT, large_call).await.unwrap();
+    assert_status(result, Code::ResourceExhausted, "1000 bytes");
+    drop(failpoint_guard);
+    small_call.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn checked_token_protects_its_connection_from_eviction() {
+    let harness = add_secret_and_start(ServerOptions {
+        max_connections: 1.try_into().unwrap(),
+        ..ServerOptions::default()
+    })
+    .await;
+    let request = build_count_request("c", &create_revocable_token());
+    harness.points.clone().count(request).await.unwrap();
+    // An anonymous connection is protected only in its first second.
+    sleep(Duration::from_millis(1_100)).await;
+    let (status, text) = fetch_response(&harness, "GET /collections", json!({}), "writer").await;
+    assert!(
+        status == 429 && text.contains("--max-connections"),
+        "{text}"
+    );
 }
