@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem};
 
 use crate::{
     Condition, FieldSchema, FieldType, Filter, JsonPath, MatchValue, PathStep, PayloadSchema,
-    Predicate, Range, TextMode, extend_nested_prefix,
+    Predicate, Range, TextMode, TextParams, Tokenizer, extend_nested_prefix,
 };
 
 impl FieldType {
@@ -18,27 +18,33 @@ impl FieldType {
 impl Filter {
     /// Applies the text, uuid and datetime indexes of `schema` to the predicates on their fields.
     pub fn bind_predicates(&mut self, schema: &PayloadSchema) {
-        self.visit_predicates(&[], &|path, predicate| {
-            predicate.bind_to_field(schema.get(path));
-        });
+        self.bind_conditions(&[], schema);
     }
 
-    fn visit_predicates(
-        &mut self,
-        prefix: &[PathStep],
-        visit: &impl Fn(&JsonPath, &mut Predicate),
-    ) {
+    fn bind_conditions(&mut self, prefix: &[PathStep], schema: &PayloadSchema) {
         for condition in self.iterate_conditions_mut() {
             match condition {
-                Condition::Field { key, predicate } if prefix.is_empty() => visit(key, predicate),
                 Condition::Field { key, predicate } => {
-                    let steps = [prefix, &key.steps].concat();
-                    visit(&JsonPath { steps }, predicate);
+                    let field_schema = match prefix.is_empty() {
+                        true => schema.get(key),
+                        false => schema.get(&JsonPath {
+                            steps: [prefix, &key.steps].concat(),
+                        }),
+                    };
+                    predicate.bind_to_field(field_schema);
+                    if let Some(further_predicate) = predicate.rewrite_prefix_phrase() {
+                        let (key, predicate) = (key.clone(), further_predicate);
+                        let must = vec![condition.clone(), Condition::Field { key, predicate }];
+                        *condition = Condition::Filter(Self {
+                            must,
+                            ..Self::default()
+                        });
+                    }
                 }
                 Condition::Nested { key, filter } => {
-                    filter.visit_predicates(&extend_nested_prefix(prefix, key), visit);
+                    filter.bind_conditions(&extend_nested_prefix(prefix, key), schema);
                 }
-                Condition::Filter(filter) => filter.visit_predicates(prefix, visit),
+                Condition::Filter(filter) => filter.bind_conditions(prefix, schema),
                 Condition::HasId(_) | Condition::HasVector(_) | Condition::Slice(_) => {}
             }
         }
@@ -46,6 +52,31 @@ impl Filter {
 }
 
 impl Predicate {
+    /// Removes the stop words from a phrase under the prefix tokenizer. A logged filter keeps its
+    /// result, so its text changes instead of its evaluation. If the last word is one, this returns
+    /// a further predicate, which requires the preceding word to be complete.
+    fn rewrite_prefix_phrase(&mut self) -> Option<Self> {
+        let Self::MatchText {
+            text,
+            params: Some(params),
+            mode: mode @ TextMode::Phrase,
+        } = self
+        else {
+            return None;
+        };
+        let phrase = params.remove_required_stop_words(text)?;
+        let original_text = mem::replace(text, phrase);
+        (params.ends_with_stop_word(&original_text)).then(|| Self::MatchText {
+            text: original_text,
+            params: Some(TextParams {
+                tokenizer: Tokenizer::Word,
+                max_token_length: None,
+                ..params.clone()
+            }),
+            mode: *mode,
+        })
+    }
+
     fn bind_to_field(&mut self, schema: Option<&FieldSchema>) {
         let is_uuid = schema.is_some_and(|schema| schema.field_type == FieldType::Uuid);
         // In REST, only the bounds distinguish a datetime range from a numeric one.
@@ -62,14 +93,8 @@ impl Predicate {
             )
         };
         *self = match self {
-            Self::MatchText { text, params, mode } => {
+            Self::MatchText { params, .. } => {
                 *params = schema.and_then(FieldSchema::get_text_params);
-                // A logged filter keeps its result, so its text changes instead of its evaluation.
-                if let (TextMode::Phrase, Some(params)) = (mode, params)
-                    && let Some(phrase) = params.remove_required_stop_words(text)
-                {
-                    *text = phrase;
-                }
                 return;
             }
             Self::MatchAny(operands) if is_uuid => Self::MatchAnyUuid(normalize_operands(operands)),

@@ -96,6 +96,13 @@ impl TextParams {
         })
     }
 
+    pub(crate) fn ends_with_stop_word(&self, phrase: &str) -> bool {
+        let last_word = self.split_words(phrase, ARABIC_SCRIPT_LANGUAGES[0]).last();
+        last_word.is_some_and(|word| {
+            (self.analyze_word(word, self.get_max_word_length(), true)).is_none()
+        })
+    }
+
     fn is_multilingual(&self) -> bool {
         (self.analysis.as_ref()).is_some_and(|analysis| analysis.is_multilingual)
     }

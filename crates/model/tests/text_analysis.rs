@@ -108,6 +108,9 @@ fn phrase_with_a_stop_word_matches_itself_under_the_prefix_tokenizer() {
         ("Lord of the Ri", "The Lord of the Rings poster", true),
         ("Lord of the Rings", "Rings of the Lord", false),
         ("of the", "official theme", false),
+        ("sold out", "Tickets sold out", true),
+        ("sold out", "Toy soldier", false),
+        ("toy sold", "Toy soldier", true),
     ] {
         let is_actual = is_match(&config, phrase, TextMode::Phrase, title);
         assert_eq!(is_actual, is_expected, "{phrase} in {title}");
