@@ -250,3 +250,16 @@ def test_mmr_weighs_similarities_without_idf(client: QdrantClient, name: str) ->
             client.query_points(name, query, using=using, limit=5).points for using in SPARSE_CONFIG
         )
         assert [hit.id for hit in idf_hits] == [hit.id for hit in plain_hits]
+
+
+def test_dbsf_ranks_an_mmr_prefetch_by_its_idf_scores(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, {}, sparse_vectors_config=SPARSE_CONFIG)
+    # Point 0 has the highest similarity without `idf`, but only point 1 has the rare term.
+    terms = [(0, 3.0), (1, 2.0), *((0, 1 / divisor) for divisor in range(1, 9))]
+    vectors = [models.SparseVector(indices=[index], values=[value]) for index, value in terms]
+    client.upsert(name, models.Batch(ids=list(range(len(terms))), vectors={"words": vectors}))
+    nearest = models.SparseVector(indices=[0, 1], values=[1, 1])
+    query = models.NearestQuery(nearest=nearest, mmr=models.Mmr(diversity=0.5))
+    prefetch = models.Prefetch(query=query, using="words", limit=10)
+    hits = client.query_points(name, models.FusionQuery(fusion="dbsf"), prefetch=prefetch).points
+    assert [hit.id for hit in hits] == [1, 0, *range(2, len(terms))]

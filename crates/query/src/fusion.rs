@@ -11,8 +11,10 @@ use crate::compare_scored_records;
 
 /// Each of `rankings` must be best first. So is the result, which has each point once. An
 /// `order_by` ranking has a point once per value, and each of those positions adds to its score.
+/// `distances` has the order of each ranking's scores.
 pub fn fuse_rankings(
     mut rankings: Vec<Vec<ScoredRecord>>,
+    distances: &[Distance],
     fusion: &Fusion,
 ) -> Result<Vec<ScoredRecord>> {
     for (index, hits) in rankings.iter_mut().enumerate() {
@@ -26,7 +28,7 @@ pub fn fuse_rankings(
                     hit.score = (rank as f32 / weight + (k - 1) as f32).recip();
                 }
             }
-            FusionMethod::ScoreDistribution => normalize_scores(hits, weight),
+            FusionMethod::ScoreDistribution => normalize_scores(hits, distances[index], weight),
         }
     }
     rank_union(rankings, f32::add, |_, scores| {
@@ -51,18 +53,15 @@ pub fn rank_by_formula(
 }
 
 /// The best hit gets the highest score, also if the scores are distances.
-fn normalize_scores(hits: &mut [ScoredRecord], weight: f32) {
+fn normalize_scores(hits: &mut [ScoredRecord], distance: Distance, weight: f32) {
     let scores = Vec::from_iter(hits.iter().map(|hit| f64::from(hit.score)));
-    // An `mmr` ranking begins with its best score, but is otherwise unsorted.
-    let direction = (scores.iter().find(|&&score| score != scores[0]))
-        .and_then(|score| scores[0].partial_cmp(score))
-        .map_or(0, |ordering| ordering as i8);
+    let direction = if distance.is_similarity() { 1.0 } else { -1.0 };
     let mean = scores.iter().sum::<f64>() / scores.len() as f64;
     let squared_errors = scores.iter().map(|score| (score - mean).powi(2));
     let deviation = (squared_errors.sum::<f64>() / (scores.len() as f64 - 1.0)).sqrt();
-    let scale = match direction {
-        0 => 0.0,
-        _ => f64::from(direction) / (6.0 * deviation),
+    let scale = match scores.iter().all(|&score| score == scores[0]) {
+        true => 0.0,
+        false => direction / (6.0 * deviation),
     };
     for (hit, score) in hits.iter_mut().zip(scores) {
         hit.score = weight * (0.5 + (score - mean) * scale) as f32;
@@ -132,7 +131,10 @@ mod tests {
 
     #[test]
     fn ranking_that_ends_with_its_best_score_keeps_its_order() {
-        for scores in [[3.0, 1.0, 2.0, 3.0], [1.0, 3.0, 2.0, 1.0]] {
+        for (distance, scores) in [
+            (Distance::Dot, [3.0, 1.0, 2.0, 3.0]),
+            (Distance::Euclid, [1.0, 3.0, 2.0, 1.0]),
+        ] {
             let mut hits = scores.map(|score| ScoredRecord {
                 score,
                 record: Record {
@@ -143,7 +145,7 @@ mod tests {
                     order_value: None,
                 },
             });
-            normalize_scores(&mut hits, 1.0);
+            normalize_scores(&mut hits, distance, 1.0);
             let [best, worst, middle, duplicate] = hits.map(|hit| hit.score);
             assert!(
                 best == duplicate && best > middle && middle > worst,

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use liveshard_model::{
-    Condition, Filter, PayloadSelector, Projection, QueryRequest, QueryTarget, ScoredRecord,
-    SearchEffort, VectorSelector,
+    Condition, Distance, Filter, PayloadSelector, Projection, QueryRequest, QueryTarget,
+    ScoredRecord, SearchEffort, VectorSelector,
 };
 use liveshard_query::{
     estimate_copy_bytes, fuse_rankings, rank_by_formula, reserve_parsing_memory,
@@ -66,6 +66,11 @@ pub(crate) async fn combine_prefetches(
             .iter()
             .map(|stage| matches!(stage.target, QueryTarget::Fusion(_))),
     );
+    let distances = Vec::from_iter(
+        stages
+            .iter()
+            .map(|stage| get_score_distance(resolved, stage)),
+    );
     // Any other target ranks its inputs within one pass, so a cap on those would only distort them.
     if matches!(request.target, QueryTarget::Formula(_)) {
         for (index, stage) in stages.iter().enumerate() {
@@ -81,7 +86,7 @@ pub(crate) async fn combine_prefetches(
     let _scores = reserve_temporary_memory(score_bytes).await?;
     let mut hits = match request.target.clone() {
         QueryTarget::Fusion(fusion) => {
-            let job = move || fuse_rankings(rankings, &fusion);
+            let job = move || fuse_rankings(rankings, &distances, &fusion);
             let mut hits = runtime.run_blocking(Pool::Query, job).await?;
             ceilings.cap_scores(0, &mut hits);
             hits
@@ -125,6 +130,19 @@ pub(crate) async fn combine_prefetches(
         hits.retain(|hit| hit.score >= threshold);
     }
     Ok(Some(hits))
+}
+
+/// Returns a distance that orders the scores of `stage`. The order of its hits does not show that,
+/// since `mmr` does not sort them.
+fn get_score_distance(resolved: &ResolvedCollection, stage: &QueryRequest) -> Distance {
+    let params = (resolved.collection.config).get_vector_params(&stage.vector_name);
+    match (&stage.target, params) {
+        (
+            QueryTarget::Nearest(_) | QueryTarget::Recommend { .. } | QueryTarget::Mmr { .. },
+            Ok(params),
+        ) => params.distance,
+        _ => Distance::Dot,
+    }
 }
 
 /// Returns the memory of one copy of all stages before `request`.
