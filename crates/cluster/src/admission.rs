@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use itertools::Itertools;
 use liveshard_model::{Error, MapVersion, NodeId, Result};
 use liveshard_shard_map::{Command, JoinNode, ShardMap, WorkingReplicas, apply_command};
 use tokio::time::timeout;
@@ -87,32 +88,44 @@ impl Cluster {
         }
     }
 
-    /// Returns `join` with the version in which its address was last registered, if only `predicted_map`
-    /// has that version. The joining node cannot observe it while the voters wait for its predecessor.
-    /// See `journal/bugs/membership/join-behind-its-own-registration.md`.
+    /// Returns `join` with the version of the last upgrade or registration of its address, if only
+    /// `predicted_map` has that version. The joining node cannot observe it while the voters wait for its
+    /// predecessor. See `journal/bugs/membership/join-behind-its-own-registration.md`.
     async fn advance_observed_version(
         &self,
         predicted_map: &ShardMap,
         join: &JoinNode,
     ) -> Option<JoinNode> {
-        let (map, address) = (
+        let (map, transport, address) = (
             self.membership.store.load_received_map(),
+            &self.membership.transport,
             &join.location.peer_address,
         );
-        let owner = predicted_map.find_address_owner(address)?;
-        // If a leader overwrote the move, the join would not remove the announced node.
-        let has_owner_moved =
-            (map.nodes.get(&owner.id)).is_some_and(|node| node.location.peer_address != *address);
-        if owner.location_version <= map.version.max(join.observed_version)
-            || join.observed_version < predicted_map.upgrade_version
-            || has_owner_moved
+        let owner = predicted_map.find_address_owner(address);
+        let observed_version = (owner.iter().map(|owner| owner.location_version))
+            .fold(predicted_map.upgrade_version, Ord::max);
+        if observed_version <= map.version.max(join.observed_version)
+            || map.list_predecessors(join).is_err()
         {
             return None;
         }
-        // The request may be delayed, but this response is later than the registration.
-        let response = probe_address(&self.membership.transport, address, &Probe(None)).await;
-        matches!(response, Some(ProbeResponse::Joining)).then(|| JoinNode {
-            observed_version: owner.location_version,
+        // The join must remove the announced node even if a leader overwrites its move to `address`.
+        let moved_id = owner.map(|owner| owner.id).filter(|id| {
+            (map.nodes.get(id)).is_some_and(|node| node.location.peer_address != *address)
+        });
+        let predecessor_id = (moved_id.into_iter().chain(join.predecessor_id).dedup())
+            .at_most_one()
+            .ok()?;
+        // The request may be delayed, but these responses are later than the logged commands.
+        let (response, protocol_version) = tokio::join!(
+            probe_address(transport, address, &Probe(None)),
+            transport.fetch_protocol_version(address)
+        );
+        (matches!(response, Some(ProbeResponse::Joining))
+            && protocol_version >= Some(predicted_map.cluster_version))
+        .then(|| JoinNode {
+            observed_version,
+            predecessor_id,
             ..join.clone()
         })
     }

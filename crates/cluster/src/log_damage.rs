@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{NodeId, TransferId};
+use liveshard_model::{ClusterVersion, NodeId, TransferId};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -21,6 +21,21 @@ pub(crate) enum LogDamage {
     OutdatedMetadataLog,
     /// The target of this transfer may have the records that an only replica has lost.
     UncancelledTransfer(TransferId),
+    /// The metadata group has overwritten committed entries of this voter. Since protocol version 5.
+    OverwrittenMetadataLog,
+}
+
+/// Returns the nodes whose metadata replicas count toward no quorum, although they are reachable.
+pub(crate) fn list_unusable_voters(damaged_ids: &BTreeMap<LogDamage, Vec<NodeId>>) -> Vec<NodeId> {
+    [
+        LogDamage::UnreadableMetadataCheckpoint,
+        LogDamage::OverwrittenMetadataLog,
+    ]
+    .iter()
+    .filter_map(|damage| damaged_ids.get(damage))
+    .flatten()
+    .copied()
+    .collect()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,15 +50,29 @@ impl Rpc for FetchLogDamage {
 impl Cluster {
     pub(crate) fn register_log_damage_handler(&self) {
         let cluster = self.clone();
-        (self.membership.transport).register_handler(move |_, FetchLogDamage| {
+        (self.membership.transport).register_handler(move |caller_id, FetchLogDamage| {
             let mut damages = Vec::from_iter(*cluster.membership.metadata_damage.borrow());
             if cluster.client.replication.needs_truncation_acceptance() {
                 damages.push(LogDamage::TruncatedWal);
             }
             let transfer_ids = cluster.list_awaited_cancellations();
             damages.extend(transfer_ids.into_iter().map(LogDamage::UncancelledTransfer));
+            if cluster.has_overwritten_metadata_log()
+                && (cluster.membership).supports_version(caller_id, ClusterVersion::V5)
+            {
+                damages.push(LogDamage::OverwrittenMetadataLog);
+            }
             std::future::ready(damages)
         });
+    }
+
+    fn has_overwritten_metadata_log(&self) -> bool {
+        (self
+            .load_map()
+            .metadata_group
+            .find_member(self.get_node_id()))
+        .and_then(|member| self.client.replication.find_group(member.replica_id))
+        .is_some_and(|group| group.get_status().has_overwritten_entries)
     }
 
     fn list_awaited_cancellations(&self) -> Vec<TransferId> {

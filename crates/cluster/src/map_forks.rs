@@ -161,8 +161,8 @@ impl Cluster {
         }
     }
 
-    /// Returns whether `node_id` is removed or has the current map. Replaces it if it has a version
-    /// that the metadata group has lost.
+    /// Returns whether `node_id` is removed, has the current map, or leads a recovered group. Replaces it
+    /// if it has a version that the metadata group has lost.
     async fn verify_ignored_peer(&self, node_id: NodeId) -> Result<bool> {
         if self.load_map().is_node_removed(node_id) {
             self.wait_until_map_is_cached().await;
@@ -172,6 +172,14 @@ impl Cluster {
             && let Some(MapUpdate::Snapshot(peer_map)) =
                 fetch_update(&self.membership.transport, node_id, MapVersion(0)).await
         {
+            // A recovery keeps only the nodes whose maps it has compared, and the voters of the local
+            // map can no longer confirm a version.
+            if peer_map.is_recovered_from(&self.load_map())
+                && peer_map.nodes.contains_key(&self.get_node_id())
+                && self.membership.confirm_leadership(node_id).await
+            {
+                return Ok(true);
+            }
             let map = self.read_linearizable_map().await?;
             if peer_map == map {
                 return Ok(true);

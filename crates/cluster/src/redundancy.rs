@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_model::{GlobalShardId, NodeId, ReplicaCondition};
+use liveshard_model::{ClusterVersion, GlobalShardId, NodeId, ReplicaCondition};
 use liveshard_shard_map::{Observations, Replica, Shard, ShardMap, WorkingReplicas};
 
 use crate::{
@@ -36,6 +36,8 @@ struct Restart {
     open_shard_ids: BTreeSet<GlobalShardId>,
     /// The result of `Membership::fetch_last_peers`.
     last_peer_ids: BTreeSet<NodeId>,
+    /// Before protocol version 5, a replica that cannot read its log is not reported as corrupt.
+    reports_unreadable_logs: bool,
 }
 
 async fn collect_restarts(
@@ -53,6 +55,8 @@ async fn collect_restarts(
                 let restart = Restart {
                     open_shard_ids: open_shard_ids?,
                     last_peer_ids: last_peer_ids?,
+                    reports_unreadable_logs: membership
+                        .supports_version(node_id, ClusterVersion::V5),
                 };
                 Some((node_id, restart))
             });
@@ -142,8 +146,6 @@ impl<'a> Redundancy<'a> {
     /// Whether the replica has no known damage, and votes now or once the lost nodes are removed.
     fn is_replica_intact(&self, node_id: NodeId, shard: &Shard) -> bool {
         let condition = self.reports.find_condition(node_id, shard.key);
-        let awaits_lost_node =
-            || iter_member_ids(&self.awaited_peers[&node_id]).any(|id| self.lost_ids.contains(&id));
         // Its files may prove damaged. A report omits a replica only if that has no log.
         let is_loading = !self.reports.free_byte_counts.contains_key(&node_id)
             || self.reports.replica_conditions[&node_id].get(&shard.key)
@@ -157,7 +159,26 @@ impl<'a> Redundancy<'a> {
                 || (!is_loading
                     && has_files
                     && self.can_resume(node_id, &shard.replicas)
-                    && (!self.has_quorum || awaits_lost_node())))
+                    && (!self.has_quorum
+                        || self.awaits_lost_node(node_id)
+                        || self.awaits_blocked_leader(node_id, shard))))
+    }
+
+    fn awaits_lost_node(&self, node_id: NodeId) -> bool {
+        (self.awaited_peers.get(&node_id))
+            .is_some_and(|peers| iter_member_ids(peers).any(|id| self.lost_ids.contains(&id)))
+    }
+
+    /// Whether the replica may only lack a checkpoint, which no leader supplies while another voter of
+    /// `shard` waits for a lost node. It has its log and its vote, and takes part in the election.
+    fn awaits_blocked_leader(&self, node_id: NodeId, shard: &Shard) -> bool {
+        let is_blocked = |voter_id| {
+            self.reports.find_condition(voter_id, shard.key) == Some(ReplicaCondition::Recovering)
+                && self.awaits_lost_node(voter_id)
+        };
+        (self.restarts.get(&node_id)).is_some_and(|restart| {
+            restart.reports_unreadable_logs && restart.open_shard_ids.contains(&shard.key)
+        }) && shard.replicas.iter().any(|voter| is_blocked(voter.node_id))
     }
 }
 

@@ -33,7 +33,7 @@ pub enum ReplicaCondition {
     Unreported = 6,
     /// It cannot be opened, needs a checkpoint, or waits for its peers after a reboot (G8).
     Recovering = 7,
-    /// Both `Recovering` and `Corrupt`.
+    /// Both `Recovering` and `Corrupt`, or it cannot read committed entries.
     RecoveringCorrupt = 8,
     /// Its node is unreachable or removed, or has a failed disk.
     Unreachable = 9,

@@ -477,6 +477,8 @@ impl Group {
             effective_configuration: raft.get_configuration().clone(),
             applied_configuration: applied_configuration.clone(),
             required_checkpoint_index: driver.get_required_checkpoint_index(),
+            has_unreadable_entries: driver.unreadable_index.is_some(),
+            has_overwritten_entries: raft.has_overwritten_entries(),
             is_stopped: driver.is_stopped,
         };
         if status != *previous {

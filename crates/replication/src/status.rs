@@ -26,6 +26,11 @@ pub struct GroupStatus {
     /// The owner fetches a checkpoint at this index or later, stops the group, installs the
     /// checkpoint, and starts the group again with the same member.
     pub required_checkpoint_index: Option<u64>,
+    /// Whether the last read of committed entries has failed.
+    pub has_unreadable_entries: bool,
+    /// Whether a leader has replaced entries that this replica has committed, after a majority of the
+    /// disks had lost them. The replica then acknowledges nothing.
+    pub has_overwritten_entries: bool,
     pub is_stopped: bool,
 }
 

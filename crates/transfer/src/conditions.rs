@@ -83,7 +83,8 @@ pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -
     let status = group.get_status();
     let space_level = context.storage.get_space_level();
     let lag = (context.transport).get_replica_lag(group.get_member().replica_id);
-    let is_corrupt = !replica.get_store().list_suspect_files().is_empty();
+    let is_corrupt =
+        status.has_unreadable_entries || !replica.get_store().list_suspect_files().is_empty();
     if status.is_stopped || group.is_awaiting_voter() || status.required_checkpoint_index.is_some()
     {
         match is_corrupt {

@@ -401,6 +401,12 @@ impl Transport {
         decode_response(exchange.await.map_err(|_| RpcError::Disconnected)?)
     }
 
+    /// Returns the highest version that this node and the process at `address` support, unless the
+    /// handshake fails.
+    pub async fn fetch_protocol_version(&self, address: &str) -> Option<ClusterVersion> {
+        Some(open_connection(&self.0, address, Hello::Join).await.ok()?.1)
+    }
+
     /// Fails if a node below `ClusterVersion::MINIMUM` runs at `address`. Call it before `set_identity`.
     pub async fn check_peer_version(&self, address: &str) -> Result<(), OutdatedPeerError> {
         match open_connection(&self.0, address, Hello::Join).await {

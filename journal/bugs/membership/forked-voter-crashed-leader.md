@@ -16,5 +16,22 @@ the fork, but could commit nothing: A had proved B's rollback, and B had given u
 
 **Test.** `voter_that_has_committed_lost_versions_acknowledges_no_entry`.
 
-**Not fixed.** If B gives up its vote before A's removal commits, only one of three voters works. The group then commits nothing
-until an operator stops A and runs `recover metadata`, as the test does.
+## The group stopped, and `status` named no working command
+
+If B gives up its vote before A's removal commits, only one of three voters works. Two were reachable, so `recover metadata` was refused. `status` proposed nothing, or
+`recover without-peer` for B, which could not commit. The operator had to stop A, and the recovery then removed its intact shard replicas too.
+
+**Fix.** A follower remembers that an append has contradicted its committed entries, until its commit index advances. Its node reports that as damage of its log.
+Such a voter counts toward no majority, like one with an unreadable checkpoint. If the others have none, `status` proposes `recover metadata` and no removal, and the recovery keeps A.
+
+**Safety.** No vote, commit or wait changes. The recovery still needs `--accept-data-loss`, and is still refused while a majority of the other voters is reachable.
+
+| Rejected by reasoning | Why |
+| --- | --- |
+| A gives up its id | With B, that is two of three replicas of every shard, and A may have the only copy of writes. |
+| A replaces its log with the leader's checkpoint | It would undo commits without an operator, where two of three disks are in doubt. |
+| B ignores A's rejection | That is the only evidence of B's rollback, which its shard replicas need. |
+
+**Test.** `status_proposes_an_accepted_recovery_beside_a_voter_with_lost_versions`.
+
+**Cost.** One more kind of reported damage, which only peers with protocol version 5 receive.

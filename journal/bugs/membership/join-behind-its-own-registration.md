@@ -20,5 +20,6 @@ makes it a voter. Announcing the logged version in probes would bypass [the chec
 
 **Cost.** By reading, a delayed request can replace a node that is still starting after such a logged join, if no shard needs it.
 
-**Remaining.** By reading, the refusal stays if the uncached registration moved a member to that address. If a leader overwrote that move, the
-join would not remove the node that it had announced.
+**An uncached move.** At first the refusal stayed if the uncached registration had moved a member to that address: if a leader overwrote the move, the
+join would not remove the node that it had announced. Such a join now names that member as its predecessor, and so removes it in both cases, after the same checks of its shards.
+Test: `empty_node_replaces_a_predecessor_whose_new_address_is_not_cached`, which did not converge before.

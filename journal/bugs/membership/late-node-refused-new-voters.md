@@ -13,4 +13,5 @@ A copy has removed that node, or registered the address of its copy.
 **Test.** `late_node_follows_a_skip_and_the_replacement_of_all_voters`, `recovered_copy_is_recognized_with_the_gap_of_each_release`, and
 `histories/late_node_after_new_voters.py`.
 
-**Remaining.** By reading, a late node that was also removed meanwhile does not learn of it from the new voters.
+**A removed late node** learns of its removal from the new voters too, since the [recovery history](../../decisions/recovery-history.md) tells a skip from a recovery.
+`removed_late_node_learns_of_its_removal_from_new_voters` passed without a change. At cluster version 3, which has no history, it does not.

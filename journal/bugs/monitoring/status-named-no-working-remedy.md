@@ -19,3 +19,14 @@ the check that detects a wrong assumption.
 
 **The simulation's exclusions.** It now also loses half of the disks or more. For a collection that was founded on a lost disk, its
 operator follows `status`, instead of removing all lost nodes and deleting the collection.
+
+## A second look at the abort of a joint configuration
+
+It was worked out on paper, and again not built. A leader that has committed an entry of its term in the joint configuration, and whose log has no completion, could append the old
+configuration and commit it with the old voters. That is safe, because every joint quorum includes an old majority. It has three costs:
+
+- A final configuration in a log would no longer prove a committed decision, on which [the adoption of decisions](../membership/decision-only-in-removed-log.md) relies.
+- The leader logs the completion at once, and can then no longer abort: the new voters may have stored it and applied the decision. In the expected failure, the log has that entry.
+- A check of the new voters before the completion would pass that test, but only move the fatal instant by one round trip. From then on, the same loss is that of the group's majority.
+
+One of three disks survives in that test, so no majority is current. `status` proposes `recover metadata`, which is accepted and loses nothing.

@@ -6,7 +6,7 @@
 schedule could hide them, and would then fail CI with "test did not panic".
 
 **Fix.** Each seed was replayed on 514a9d9c, where all four still fail, and its state was rebuilt as a scripted test in
-`recovery/lasting_outages.rs`. All four remain expected failures.
+`recovery/lasting_outages.rs`. All four began as expected failures.
 
 | Seed | Cause | Scripted test |
 | --- | --- | --- |

@@ -162,6 +162,12 @@ impl Client {
 }
 
 impl Membership {
+    /// Returns whether a quorum confirms that `node_id` leads a metadata group whose log has its map.
+    pub(crate) async fn confirm_leadership(&self, node_id: NodeId) -> bool {
+        let call = self.transport.call(node_id, &ReadVersion);
+        matches!(timeout(ATTEMPT_TIMEOUT, call).await, Ok(Ok(Ok(_))))
+    }
+
     /// Makes one attempt at a linearizable read, for a node that has no WAL and so no `Client`.
     /// Returns whether `load_map` includes every change committed before this call.
     pub(crate) async fn refresh_map_from_voters(&self) -> bool {

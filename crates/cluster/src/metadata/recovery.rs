@@ -22,7 +22,10 @@ use tokio::{
 };
 
 use super::{Checkpoint, METADATA_TIMEOUT, find_absent_majority, logged_map::LoggedMap};
-use crate::{Cluster, Membership, log_damage::LogDamage};
+use crate::{
+    Cluster, Membership,
+    log_damage::{LogDamage, list_unusable_voters},
+};
 
 /// Lets a node that has just started connect to its peers, and lets the survivors exchange maps.
 const CONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -213,13 +216,12 @@ impl Cluster {
             ..
         } = newest.expect("this node is a survivor");
         let voters = &map.metadata_group.voters;
-        let mut damaged_ids = self.collect_log_damage().await;
-        let unreadable_ids =
-            (damaged_ids.remove(&LogDamage::UnreadableMetadataCheckpoint)).unwrap_or_default();
+        let damaged_ids = self.collect_log_damage().await;
+        let unusable_ids = list_unusable_voters(&damaged_ids);
         let reachable_count = voters
             .iter()
             .filter(|voter| reachable_ids.contains(&voter.node_id))
-            .filter(|voter| !unreadable_ids.contains(&voter.node_id))
+            .filter(|voter| !unusable_ids.contains(&voter.node_id))
             .count();
         let is_majority_outdated = match &voters[..] {
             // A sole voter replaces its outdated log itself.

@@ -12,8 +12,12 @@ use tokio::time::timeout;
 
 use super::quorum_loss::METADATA_RECOVERY;
 use crate::{
-    Cluster, Membership, log_damage::LogDamage, lost_nodes::is_removal_committed,
-    metadata::find_absent_majority, removals::RemovalRisks, unknown_voters::AwaitedPeer,
+    Cluster, Membership,
+    log_damage::{LogDamage, list_unusable_voters},
+    lost_nodes::is_removal_committed,
+    metadata::find_absent_majority,
+    removals::RemovalRisks,
+    unknown_voters::AwaitedPeer,
 };
 
 /// Exceeds the timeout of the probes that the handler may send.
@@ -68,7 +72,7 @@ impl Cluster {
     pub(super) async fn collect_disk_waits(&self) -> Vec<DiskWait> {
         let map = self.load_map();
         let mut waiting_ids = BTreeMap::<_, Vec<_>>::new();
-        let (awaited_peers, damaged_ids) = tokio::join!(
+        let (awaited_peers, mut damaged_ids) = tokio::join!(
             self.membership.fetch_awaited_peers(),
             self.collect_log_damage()
         );
@@ -85,10 +89,17 @@ impl Cluster {
                 waiting_ids.entry(peer).or_default().push(node_id);
             }
         }
+        let unusable_ids = list_unusable_voters(&damaged_ids);
+        let is_usable = |id| self.is_node_reachable(id) && !unusable_ids.contains(&id);
         let risks = match waiting_ids.is_empty() {
             true => None,
-            false => self.collect_removal_risks(&map).await,
+            false => self.collect_removal_risks(&map, is_usable).await,
         };
+        let voter_ids = map.metadata_group.voters.iter().map(|voter| voter.node_id);
+        // A majority without such a voter replaces it, and `recover metadata` is refused.
+        if find_absent_majority(&[voter_ids.collect()], is_usable).is_none() {
+            damaged_ids.remove(&LogDamage::OverwrittenMetadataLog);
+        }
         // A voter stops reporting a wait once it has accepted the removal. The other nodes wait for its
         // commit, so the remaining waits of voters come first.
         let is_voter = |&node_id: &NodeId| map.metadata_group.find_member(node_id).is_some();
@@ -101,11 +112,15 @@ impl Cluster {
             .collect()
     }
 
-    /// Returns `None` if too few metadata voters are reachable to commit a removal.
-    async fn collect_removal_risks<'a>(&self, map: &'a Arc<ShardMap>) -> Option<RemovalRisks<'a>> {
+    /// Returns `None` if `is_usable` accepts too few metadata voters to commit a removal.
+    async fn collect_removal_risks<'a>(
+        &self,
+        map: &'a Arc<ShardMap>,
+        is_usable: impl Fn(NodeId) -> bool,
+    ) -> Option<RemovalRisks<'a>> {
         let (voter_sets, info) =
             tokio::join!(self.collect_voter_sets(map), self.get_cluster_info());
-        if find_absent_majority(&voter_sets, |id| self.is_node_reachable(id)).is_some() {
+        if find_absent_majority(&voter_sets, is_usable).is_some() {
             return None;
         }
         let has_quorum = info.metadata_leader.is_some();
@@ -214,6 +229,11 @@ fn describe_damage(map: &ShardMap, damage: LogDamage, node_ids: Vec<NodeId>) -> 
         LogDamage::UnreadableMetadataCheckpoint => (
             "The file metadata/checkpoint is unreadable. The metadata leader replaces it. If there \
              is none although all other voters run, found a new metadata group",
+            METADATA_RECOVERY,
+        ),
+        LogDamage::OverwrittenMetadataLog => (
+            "The metadata group has overwritten changes in this log, and has no majority without it. \
+             Start the unreachable voters. If they are lost or wait to join, found a new metadata group",
             METADATA_RECOVERY,
         ),
         // A sole voter replaces its log itself.

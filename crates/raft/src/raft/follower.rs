@@ -22,6 +22,11 @@ impl Raft {
         self.following.required_checkpoint_index
     }
 
+    /// Whether a leader has replaced a committed entry of this log, and no other has continued it since.
+    pub fn has_overwritten_entries(&self) -> bool {
+        self.contradicted_commit_index == Some(self.log.get_commit_index())
+    }
+
     pub fn get_condition(&self) -> Condition {
         self.condition
     }
@@ -51,6 +56,7 @@ impl Raft {
         }
         self.following.silent_audit_count = 0;
         if self.contradicts_committed_entries(&append) {
+            self.contradicted_commit_index = Some(self.log.get_commit_index());
             return;
         }
         self.replicated_index = append.replicated_index;

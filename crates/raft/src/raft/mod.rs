@@ -120,6 +120,8 @@ pub struct Raft {
     live_nodes: Arc<BTreeSet<NodeId>>,
     condition: Condition,
     replicated_index: u64,
+    /// The commit index at the last append that contradicted a committed entry.
+    contradicted_commit_index: Option<u64>,
     catch_up_index: Option<u64>,
     /// Distinguishes the reports requested since this start.
     nonce: u64,
@@ -150,6 +152,7 @@ impl Raft {
             live_nodes: startup.live_nodes,
             condition: Condition::default(),
             replicated_index: 0,
+            contradicted_commit_index: None,
             catch_up_index: None,
             nonce: random.random(),
             random,

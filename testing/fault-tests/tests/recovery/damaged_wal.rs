@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use liveshard_fault_tests::{RECOVERY_TIMEOUT, create_point};
-use liveshard_model::{Payload, Service, WriteRequest};
+use liveshard_model::{OperatorService, Payload, ReplicaCondition, Service, WriteRequest};
 use liveshard_simulator::wait_until;
 use serde_json::json;
 use tokio::time::sleep;
@@ -94,6 +94,27 @@ fn checkpoint_replaces_an_entry_that_the_apply_loop_cannot_read() {
         write_marked_entry(&workload, &host).await;
         damage_replayed_entry(&simulation, &host).await;
         assert_restart_keeps_identity(&workload, &host).await;
+    });
+}
+
+/// Unlike a replica that only lags, it must not count as a copy when a peer is replaced.
+#[test]
+fn replica_that_cannot_read_an_entry_is_reported_as_corrupt() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, host) = (load_collection(&cluster, 3).await, cluster.choose_host());
+        sleep(Duration::from_secs(3)).await;
+        write_marked_entry(&workload, &host).await;
+        let copy = (host.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        let check_condition = async {
+            copy.wait_for_hits(1).await;
+            let overview = host.run_request(async |node| node.get_overview().await);
+            let replicas = overview.await.unwrap().shards.remove(0).impaired_replicas;
+            let conditions = Vec::from_iter(replicas.iter().map(|replica| replica.condition));
+            assert_eq!(conditions, [ReplicaCondition::RecoveringCorrupt]);
+            drop(copy);
+        };
+        tokio::join!(damage_replayed_entry(&simulation, &host), check_condition);
     });
 }
 

@@ -122,7 +122,7 @@ fn sole_metadata_voter_names_its_silent_join_address() {
 }
 
 /// Runs the proposed removals one after another, until no wait remains.
-async fn run_proposed_removals(host: &Host, max_count: usize) {
+pub(super) async fn run_proposed_removals(host: &Host, max_count: usize) {
     for _ in 0..max_count {
         let Some(wait) = fetch_waits(host).await.pop() else {
             break;
@@ -250,17 +250,16 @@ async fn replace_disk_after_uncached_upgrade(simulation: &Simulation) -> (TestCl
     (cluster, workload)
 }
 
-/// A known issue; see `journal/bugs/upgrades/join-after-uncached-upgrade.md`.
 #[test]
-#[should_panic(expected = "the empty node has not joined")]
 fn empty_node_ends_the_wait_after_an_uncached_upgrade() {
     run_seeds(async |simulation| {
-        let (cluster, _workload) = replace_disk_after_uncached_upgrade(&simulation).await;
+        let (cluster, workload) = replace_disk_after_uncached_upgrade(&simulation).await;
         sleep(RECOVERY_TIMEOUT).await;
         assert!(
             cluster.get_host(2).is_ready(),
             "the empty node has not joined"
         );
+        workload.finish_and_check().await;
     });
 }
 
@@ -268,8 +267,11 @@ fn empty_node_ends_the_wait_after_an_uncached_upgrade() {
 fn proposed_removal_ends_the_wait_after_an_uncached_upgrade() {
     run_seeds(async |simulation| {
         let (cluster, workload) = replace_disk_after_uncached_upgrade(&simulation).await;
+        cluster.get_host(2).machine.cut_power();
         sleep(10 * GUARANTEE_TIMEOUT).await;
+        assert_eq!(fetch_waits(&cluster.get_host(0)).await.len(), 1);
         run_proposed_removals(&cluster.get_host(0), 1).await;
+        cluster.get_host(2).restart_process();
         workload.finish_and_check().await;
     });
 }

@@ -5,17 +5,23 @@ use std::{path::Path, time::Duration};
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT};
 use liveshard_model::{ClusterOperation, ClusterOverview, Error, OperatorService};
-use liveshard_simulator::wait_until;
+use liveshard_simulator::{DiskImage, wait_until};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    majority_loss::{recover_metadata, stop_hosts, write_unrecorded_point},
+    majority_loss::{count_points, recover_metadata, stop_hosts, write_unrecorded_point},
     *,
 };
 
 async fn fetch_overview(host: &Host) -> ClusterOverview {
     let overview = host.run_request(async |node| node.get_overview().await);
     overview.await.unwrap()
+}
+
+/// Returns the first command that the status of `host` proposes.
+pub(super) async fn fetch_first_command(host: &Host) -> Option<String> {
+    let mut overview = fetch_overview(host).await;
+    Some(overview.iter_remedies_mut().next()?.command.clone())
 }
 
 /// The former leader stays passive beside the dead voter, so the three others must elect one of themselves.
@@ -119,7 +125,6 @@ fn status_names_a_remedy_after_a_crash_during_a_voter_change() {
 
 /// An announced removal of the founder has not committed, so the other survivor ignores its maps.
 #[test]
-#[should_panic(expected = "a survivor has not received the recovered map")]
 fn survivor_that_ignores_the_founder_receives_the_recovered_map() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 5).await;
@@ -140,41 +145,64 @@ fn survivor_that_ignores_the_founder_receives_the_recovered_map() {
             survivor.load_map().unwrap().nodes.len() == 2,
             "a survivor has not received the recovered map"
         );
+        assert!(fetch_overview(survivor).await.is_available());
     });
 }
 
-/// One replica needs a checkpoint, and the only other current one loads slowly after a reboot. The third
-/// node confirms that disk, and returns with an old disk of its own before the replica has loaded.
+/// Host 1 needs a checkpoint, and host 0, the only other current one, loads slowly after a reboot. Host 2
+/// confirms that disk and loses power. `after_power_loss` runs before the replica of host 0 has loaded.
+async fn lose_witness_during_a_load(
+    simulation: &Simulation,
+    after_power_loss: impl AsyncFnOnce(&Host, &DiskImage),
+) -> (TestCluster, Workload) {
+    let cluster = TestCluster::start(simulation, 3).await;
+    let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+    let [rebooted, lagging, witness] = [0, 1, 2].map(|index| &hosts[index]);
+    let image = witness.machine.get_disk().save_image();
+    lagging.machine.cut_power();
+    for key in 0..400 {
+        let write = async |_| write_unrecorded_point(rebooted, FIRST_STATIC_KEY + key).await;
+        cluster.retry_on_hosts(write).await;
+    }
+    let copy = (lagging.machine.get_failpoints()).hold_failpoint("transfer.write_chunk");
+    lagging.restart_process();
+    copy.wait_for_hits(1).await;
+    let opening = (rebooted.machine.get_failpoints()).hold_failpoint("transfer.open_replica");
+    rebooted.machine.cut_power();
+    rebooted.restart_process();
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    // Another node becomes the metadata leader first, because a join during an election is accepted.
+    witness.machine.cut_power();
+    sleep(Duration::from_secs(1)).await;
+    after_power_loss(witness, &image).await;
+    drop((opening, copy));
+    sleep(RECOVERY_TIMEOUT).await;
+    (cluster, workload)
+}
+
 #[test]
-#[should_panic(expected = "the shard has no leader")]
 fn confirmed_disk_serves_after_its_witness_is_rolled_back() {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 3).await;
-        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
-        let [rebooted, lagging, witness] = [0, 1, 2].map(|index| &hosts[index]);
-        let image = witness.machine.get_disk().save_image();
-        lagging.machine.cut_power();
-        for key in 0..400 {
-            let write = async |_| write_unrecorded_point(rebooted, FIRST_STATIC_KEY + key).await;
-            cluster.retry_on_hosts(write).await;
-        }
-        let copy = (lagging.machine.get_failpoints()).hold_failpoint("transfer.write_chunk");
-        lagging.restart_process();
-        copy.wait_for_hits(1).await;
-        let opening = (rebooted.machine.get_failpoints()).hold_failpoint("transfer.open_replica");
-        rebooted.machine.cut_power();
-        rebooted.restart_process();
-        sleep(2 * GUARANTEE_TIMEOUT).await;
-        // Another node becomes the metadata leader first, because a join during an election is accepted.
-        witness.machine.cut_power();
-        sleep(Duration::from_secs(1)).await;
-        joins::reboot_from_image(witness, &image);
-        wait_until(RECOVERY_TIMEOUT, || witness.find_node_id().is_none()).await;
-        drop((opening, copy));
-        sleep(RECOVERY_TIMEOUT).await;
-        let result = workload.count_keys(rebooted, None).await;
-        let overview = fetch_overview(rebooted).await;
+        let roll_back = async |witness: &Host, image: &DiskImage| {
+            joins::reboot_from_image(witness, image);
+            wait_until(RECOVERY_TIMEOUT, || witness.find_node_id().is_none()).await;
+        };
+        let (cluster, workload) = lose_witness_during_a_load(&simulation, roll_back).await;
+        let rebooted = cluster.get_host(0);
+        let result = workload.count_keys(&rebooted, None).await;
+        let overview = fetch_overview(&rebooted).await;
         assert!(result.is_ok(), "the shard has no leader: {overview:?}");
+        cluster.wait_for_equal_replicas().await;
+        assert_eq!(count_points(&cluster).await, 400);
+    });
+}
+
+#[test]
+fn removal_of_a_dead_witness_is_accepted_beside_a_replica_that_needs_a_checkpoint() {
+    run_seeds(async |simulation| {
+        let (cluster, _) = lose_witness_during_a_load(&simulation, async |_, _| {}).await;
+        disk_waits::run_proposed_removals(&cluster.get_host(0), 1).await;
+        assert_eq!(count_points(&cluster).await, 400);
     });
 }
 

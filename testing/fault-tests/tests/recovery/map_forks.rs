@@ -8,7 +8,7 @@ use liveshard_shard_map::{Command, OperationCommand};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
-use super::{joins::reboot_from_image, *};
+use super::{joins::reboot_from_image, lasting_outages::fetch_first_command, *};
 
 /// Commits versions, beginning with those of `first_change`. Afterwards, only two voters run, which
 /// lack these versions: host 1 has an old disk, and host 2 was isolated. Host 2 has the longer log,
@@ -139,28 +139,60 @@ fn leader_that_missed_the_announcement_forks_no_map() {
     });
 }
 
+/// Leaves host 0 with a log that the metadata group has lost, host 1 without an id, and host 2 intact.
+async fn return_replaced_voter(cluster: &TestCluster) {
+    let [forked, old, lagging] = [0, 1, 2].map(|index| cluster.get_host(index));
+    let forked_id = forked.get_node_id();
+    lose_versions(cluster, async {}).await;
+    // The join is announced, but does not commit before `forked` restarts from its disk.
+    let submissions = [&old, &lagging]
+        .map(|host| (host.machine.get_failpoints()).hold_failpoint("cluster.submit_join"));
+    let image = forked.machine.get_disk().save_image();
+    forked.restart_with_empty_disk();
+    commit_versions(cluster, &lagging, 1).await;
+    forked.machine.cut_power();
+    sleep(GUARANTEE_TIMEOUT).await;
+    assert!(cluster.load_latest_map().is_staying(forked_id));
+
+    reboot_from_image(&forked, &image);
+    sleep(REBUILD_DELAY).await;
+    // `forked` has proved the rollback before its removal, so `old` has given up its vote.
+    drop(submissions);
+    create_collection(&lagging).await.unwrap_err();
+}
+
+#[test]
+fn status_proposes_an_accepted_recovery_beside_a_voter_with_lost_versions() {
+    for coordinator_index in [0, 2] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            let workload = Workload::create_collection(&cluster, "earlier", 3, 3).await;
+            workload.load_static_points(STATIC_POINT_COUNT).await;
+            let (old_id, host) = (
+                cluster.get_host(1).get_node_id(),
+                cluster.get_host(coordinator_index),
+            );
+            return_replaced_voter(&cluster).await;
+            let command = fetch_first_command(&host).await;
+            assert_eq!(command.as_deref(), Some("liveshard recover metadata"));
+            let outcome = majority_loss::recover_metadata(&host, true).await.unwrap();
+            assert_eq!(outcome.removed_node_ids, [old_id]);
+            wait_until(RECOVERY_TIMEOUT, || {
+                cluster.list_hosts().iter().all(Host::is_ready)
+            })
+            .await;
+            workload.finish_and_check().await;
+            assert_eq!(fetch_first_command(&host).await, None);
+        });
+    }
+}
+
 #[test]
 fn voter_that_has_committed_lost_versions_acknowledges_no_entry() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let [forked, old, lagging] = [0, 1, 2].map(|index| cluster.get_host(index));
-        let forked_id = forked.get_node_id();
-        lose_versions(&cluster, async {}).await;
-        // The join is announced, but does not commit before `forked` restarts from its disk.
-        let submissions = [&old, &lagging]
-            .map(|host| (host.machine.get_failpoints()).hold_failpoint("cluster.submit_join"));
-        let image = forked.machine.get_disk().save_image();
-        forked.restart_with_empty_disk();
-        commit_versions(&cluster, &lagging, 1).await;
-        forked.machine.cut_power();
-        sleep(GUARANTEE_TIMEOUT).await;
-        assert!(cluster.load_latest_map().is_staying(forked_id));
-
-        reboot_from_image(&forked, &image);
-        sleep(REBUILD_DELAY).await;
-        // `forked` has proved the rollback before its removal, so `old` has given up its vote.
-        drop(submissions);
-        create_collection(&lagging).await.unwrap_err();
+        return_replaced_voter(&cluster).await;
         forked.machine.cut_power();
         sleep(GUARANTEE_TIMEOUT).await;
         majority_loss::recover_metadata(&lagging, true)
@@ -326,32 +358,56 @@ fn recovery_reuses_no_version_or_id_of_a_missed_skip() {
     });
 }
 
+/// Host 3 stays down during a skip of versions, and while three new hosts replace all others.
+async fn replace_voters_beside_late_node(simulation: &Simulation) -> TestCluster {
+    let (cluster, _workload) = skip_versions_beside_late_node(simulation).await;
+    let hosts = cluster.list_hosts();
+    let late = &hosts[3];
+    assert!(cluster.load_latest_map().has_recovery_after(MapVersion(1)));
+    cluster
+        .retry_request(async |node| node.delete_collection(NAME, false).await)
+        .await;
+    for added in [(); 3].map(|()| cluster.add_host()) {
+        added.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || added.is_ready()).await;
+        let location = &cluster.load_latest_map().nodes[&added.get_node_id()].location;
+        let address = location.peer_address.clone();
+        late.update_options(|options| options.cluster.join_addresses.push(address));
+    }
+    for host in &hosts[..3] {
+        let node_id = host.get_node_id();
+        let coordinator = cluster.get_host(4);
+        let removal =
+            coordinator.run_request(async move |node| node.remove_node(node_id, false).await);
+        removal.await.unwrap();
+        wait_until(RECOVERY_TIMEOUT, || host.get_exit().is_some()).await;
+    }
+    cluster
+}
+
 #[test]
 fn late_node_follows_a_skip_and_the_replacement_of_all_voters() {
     run_seeds(async |simulation| {
-        let (cluster, _workload) = skip_versions_beside_late_node(&simulation).await;
-        let hosts = cluster.list_hosts();
-        let late = &hosts[3];
-        assert!(cluster.load_latest_map().has_recovery_after(MapVersion(1)));
-        cluster
-            .retry_request(async |node| node.delete_collection(NAME, false).await)
-            .await;
-        for added in [(); 3].map(|()| cluster.add_host()) {
-            added.restart_process();
-            wait_until(RECOVERY_TIMEOUT, || added.is_ready()).await;
-            let location = &cluster.load_latest_map().nodes[&added.get_node_id()].location;
-            let address = location.peer_address.clone();
-            late.update_options(|options| options.cluster.join_addresses.push(address));
-        }
-        for host in &hosts[..3] {
-            let node_id = host.get_node_id();
-            let coordinator = cluster.get_host(4);
-            let removal =
-                coordinator.run_request(async move |node| node.remove_node(node_id, false).await);
-            removal.await.unwrap();
-            wait_until(RECOVERY_TIMEOUT, || host.get_exit().is_some()).await;
-        }
+        let late = replace_voters_beside_late_node(&simulation)
+            .await
+            .get_host(3);
         late.restart_process();
         wait_until(RECOVERY_TIMEOUT, || late.is_ready()).await;
+    });
+}
+
+#[test]
+fn removed_late_node_learns_of_its_removal_from_new_voters() {
+    run_seeds(async |simulation| {
+        let cluster = replace_voters_beside_late_node(&simulation).await;
+        let (late, map) = (cluster.get_host(3), cluster.load_latest_map());
+        let late_id = map.find_address_owner("host3:7000").unwrap().id;
+        cluster
+            .retry_request(|node| async move { node.remove_node(late_id, true).await })
+            .await;
+        late.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || late.get_exit().is_some()).await;
+        let exit = format!("{:?}", late.get_exit());
+        assert!(exit.contains("has been removed from its cluster"), "{exit}");
     });
 }

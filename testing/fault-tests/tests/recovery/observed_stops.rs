@@ -10,7 +10,10 @@ use liveshard_model::Service;
 use tokio::time::sleep;
 
 use super::{
+    disk_waits::run_proposed_removals,
     joins::reboot_from_image,
+    lasting_outages::fetch_first_command,
+    majority_loss::{recover_metadata, stop_hosts},
     old_disk::{assert_remains_unavailable, power_off_in_order, write_key},
     *,
 };
@@ -222,5 +225,83 @@ fn removed_observer_of_three_nodes_confirms_no_image_after_its_replacement() {
         network.isolate_nodes([&old.machine, &observer.machine]);
         reboot_from_image(&old, &image);
         assert_remains_unavailable(&workload, [&old, &observer]).await;
+    });
+}
+
+/// The waits that stay; see `journal/decisions/restart-waits.md`.
+#[test]
+fn proposed_removal_ends_the_wait_after_an_orderly_reboot_beside_a_dead_voter() {
+    for (host_count, is_dead_first) in [(3, true), (3, false), (4, false)] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, host_count).await;
+            let workload = Workload::create_collection(&cluster, NAME, 4, 3).await;
+            cluster.wait_for_convergence().await;
+            let voters = &cluster.load_latest_map().metadata_group.voters;
+            let [rebooted, dead, running] =
+                [0, 1, 2].map(|index| cluster.find_host(voters[index].node_id).unwrap());
+            workload.start_clients(1);
+            sleep(GUARANTEE_TIMEOUT).await;
+            if is_dead_first {
+                dead.machine.cut_power();
+                sleep(2 * REBUILD_DELAY).await;
+            }
+            power_off_in_order(&rebooted).await;
+            dead.machine.cut_power();
+            rebooted.restart_process();
+            sleep(2 * GUARANTEE_TIMEOUT).await;
+            run_proposed_removals(&running, 1).await;
+            // No later reboot needs an operator.
+            for host in [&running, &rebooted] {
+                check_service_returns(&workload, host).await;
+                power_off_in_order(host).await;
+                host.restart_process();
+            }
+            check_service_returns(&workload, &running).await;
+            dead.restart_with_empty_disk();
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn proposed_removal_ends_the_wait_of_two_rebooted_metadata_voters() {
+    run_seeds(async |simulation| {
+        let (cluster, voters) = start_cluster(&simulation).await;
+        let workload = Workload::create_collection(&cluster, NAME, 9, 3).await;
+        workload.start_clients(1);
+        sleep(GUARANTEE_TIMEOUT).await;
+        let (rebooted, dead) = (&voters[..2], &voters[2]);
+        join_all(rebooted.iter().map(power_off_in_order)).await;
+        dead.machine.cut_power();
+        rebooted.iter().for_each(Host::restart_process);
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        run_proposed_removals(&voters[3], 1).await;
+        check_service_returns(&workload, &rebooted[0]).await;
+        dead.restart_with_empty_disk();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn proposed_recovery_ends_the_wait_after_an_orderly_restart_without_a_metadata_quorum() {
+    run_seeds(async |simulation| {
+        let (cluster, voters) = start_cluster(&simulation).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let [dead, running, restarted] = [0, 1, 2].map(|index| &hosts[index]);
+        sleep(GUARANTEE_TIMEOUT).await;
+        restarted.shut_down_node().await.unwrap();
+        let mut lost_hosts = voters.to_vec();
+        lost_hosts.retain(|host| ![running.index, restarted.index].contains(&host.index));
+        lost_hosts.truncate(3);
+        lost_hosts.push(dead.clone());
+        stop_hosts(&lost_hosts).await;
+        restarted.restart_process();
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let command = fetch_first_command(running).await;
+        assert_eq!(command.as_deref(), Some("liveshard recover metadata"));
+        recover_metadata(running, true).await.unwrap();
+        check_service_returns(&workload, running).await;
+        workload.finish_and_check().await;
     });
 }

@@ -87,6 +87,29 @@ fn empty_node_replaces_a_predecessor_whose_new_rack_is_not_cached() {
 }
 
 #[test]
+fn empty_node_replaces_a_predecessor_whose_new_address_is_not_cached() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        let (node_id, target) = (hosts[2].get_node_id(), cluster.add_host());
+        let get_location = || cluster.load_latest_map().nodes[&node_id].location.clone();
+        let address_change = async {
+            let old_location = get_location();
+            hosts[2].machine.cut_power();
+            reboot_from_image(&target, &hosts[2].machine.get_disk().save_image());
+            wait_until(RECOVERY_TIMEOUT, || get_location() != old_location).await;
+        };
+        cut_power_after_uncached_change(&cluster, address_change).await;
+        target.machine.get_disk().wipe_content();
+        [&hosts[0], &hosts[1], &target]
+            .into_iter()
+            .for_each(Host::restart_process);
+        workload.finish_and_check().await;
+        assert!(cluster.load_latest_map().is_node_removed(node_id));
+    });
+}
+
+#[test]
 fn empty_node_evicts_no_needed_predecessor_whose_join_is_not_cached() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;

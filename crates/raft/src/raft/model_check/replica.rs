@@ -98,6 +98,7 @@ impl Hash for Raft {
             live_nodes,
             condition,
             replicated_index,
+            contradicted_commit_index,
             catch_up_index,
             nonce,
             random: _,
@@ -107,6 +108,7 @@ impl Hash for Raft {
         (configuration, decided_configuration, last_stale_vote_term).hash(hasher);
         (leadership, following, election, recovery, live_nodes).hash(hasher);
         (recipient_ids, refused_candidate, restricted_index).hash(hasher);
+        contradicted_commit_index.hash(hasher);
         (condition, replicated_index, catch_up_index, nonce, effects).hash(hasher);
     }
 }
