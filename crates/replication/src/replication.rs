@@ -210,9 +210,10 @@ impl Replication {
     }
 
     /// Returns the index of the replica's last entry in the WAL, or `None` like `get_purged_index`.
-    pub fn get_last_index(&self, replica_id: ReplicaId) -> Option<u64> {
+    pub fn get_last_id(&self, replica_id: ReplicaId) -> Option<LogId> {
         let state = self.0.context.wal.get_group_state(replica_id)?;
-        Some(state.purged.index + state.entry_terms.len() as u64)
+        let index = state.purged.index + state.entry_terms.len() as u64;
+        (state.get_term(index)).map(|term| LogId { term, index })
     }
 
     /// Returns the size of the WAL, most of which is released when disk space is low.

@@ -125,8 +125,8 @@ impl OrphanLog {
         log
     }
 
-    pub fn get_last_index(&self) -> Option<u64> {
-        Some(self.entries.last()?.id.index)
+    pub fn get_last_id(&self) -> Option<LogId> {
+        Some(self.entries.last()?.id)
     }
 
     /// Reads the result of `Replication::export_log`.

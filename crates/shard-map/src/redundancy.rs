@@ -177,20 +177,31 @@ impl ShardMap {
             }
     }
 
-    /// Whether a recovery has given the shard of `origin` a new, empty log. Cluster version 3 shows no other recovery.
+    /// Whether a recovery has given the shard of `origin` or one of its children a new, empty log. Cluster
+    /// version 3 shows no other recovery.
     pub fn has_recreated_shard(&self, origin: &ReplicaOrigin) -> bool {
-        self.get_shard(origin.global_shard_id).is_some_and(|shard| {
-            shard.restored_version.is_none()
-                && (shard.founding_replicas.iter())
-                    .all(|founder| founder.replica_id > origin.replica_id)
-        })
+        let Some(shard) = self.get_shard(origin.global_shard_id) else {
+            return self.iter_child_shards(origin.global_shard_id).any(|child| {
+                self.get_recovery_version(child.key).is_some() && child.founding_replicas.len() == 1
+            });
+        };
+        shard.restored_version.is_none()
+            && (shard.founding_replicas.iter())
+                .all(|founder| founder.replica_id > origin.replica_id)
     }
 
     /// Whether the shard of `origin`, which a split has replaced, or one of its successors was recovered later.
     fn has_recovered_successor(&self, origin: &ReplicaOrigin) -> bool {
+        let successor_keys = self.list_successor_shards(origin);
+        // The map does not record from which collection one that another split has replaced was derived.
+        let may_be_intermediate = |id: CollectionId| {
+            id > origin.global_shard_id.collection_id
+                && !self.collections.contains_key(&id)
+                && successor_keys.iter().any(|key| key.collection_id > id)
+        };
         self.get_recovery_version(origin.global_shard_id) > Some(origin.map_version)
-            || (self.list_successor_shards(origin).into_iter())
-                .any(|key| self.get_recovery_version(key).is_some())
+            || (self.replica_history.recovery_versions.keys())
+                .any(|key| successor_keys.contains(key) || may_be_intermediate(key.collection_id))
     }
 
     fn has_ancestor_with_replica(&self, origin: &ReplicaOrigin) -> bool {

@@ -2,7 +2,8 @@
 //! that of a shard from which it was split. See `journal/bugs/recovery/recovery-ignored-retired-parent.md`.
 //!
 //! The recovery commits a new founder on that node, which moves the retired replica to `orphaned/`. The
-//! founder then derives its first checkpoint from the orphan, instead of starting empty.
+//! founder then derives its first checkpoint from the orphan, instead of starting empty. The parent of a
+//! running split is not retired yet, so its child starts from a checkpoint of it.
 
 use std::{
     path::{Path, PathBuf},
@@ -13,13 +14,13 @@ use std::{
 use futures::future::try_join_all;
 use liveshard_cluster::{ORIGINS_DIRECTORY, ORPHAN_DIRECTORY, OriginFiles};
 use liveshard_model::{
-    ClusterVersion, CollectionId, GlobalShardId, MapVersion, NodeId, ReplicaId, Result,
+    ClusterVersion, CollectionId, Error, GlobalShardId, MapVersion, NodeId, ReplicaId, Result,
 };
 use liveshard_replica::{ChildStore, Replayer, ShardReplica};
-use liveshard_replication::OrphanLog;
+use liveshard_replication::{LogId, OrphanLog};
 use liveshard_runtime::{Executor, FileFormat, Runtime};
 use liveshard_shard_map::{Shard, ShardMap};
-use liveshard_storage::{MANIFEST_FILE_NAME, Manifest};
+use liveshard_storage::{Checkpoint, MANIFEST_FILE_NAME, Manifest};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -36,7 +37,7 @@ use crate::{
 const SOURCE_DIRECTORY: &str = "recovery-sources";
 const SOURCE_FORMAT: FileFormat = FileFormat {
     magic: *b"LSRECSRC",
-    version: 1,
+    version: 2,
 };
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,7 +46,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RetiredCopy {
     collection_id: CollectionId,
-    log_index: u64,
+    /// The replica belongs to the parent of a running split, so it still catches up.
+    is_running_parent: bool,
+    last_id: LogId,
     pub replica_id: ReplicaId,
     /// The node's replica of the recovered shard, if a split has not finished it. Its log may have writes.
     pub unfinished_child_id: Option<ReplicaId>,
@@ -165,13 +168,52 @@ async fn read_manifest(runtime: &Runtime, replica_id: ReplicaId) -> Option<Manif
     None
 }
 
-/// Returns the index of the last entry in the WAL, or else in `orphaned/`, and 0 if none is readable.
-async fn find_last_index(context: &Context, replica_id: ReplicaId) -> u64 {
-    if let Some(index) = context.replication.get_last_index(replica_id) {
-        return index;
+/// Returns the last readable entry in the WAL, or else in `orphaned/`.
+async fn find_last_id(context: &Context, replica_id: ReplicaId) -> Option<LogId> {
+    if let Some(id) = context.replication.get_last_id(replica_id) {
+        return Some(id);
     }
     let log = OrphanLog::read_export(&context.runtime, &format_orphan_path(replica_id)).await;
-    (log.ok().and_then(|log| log.get_last_index())).unwrap_or_default()
+    log.ok()?.get_last_id()
+}
+
+/// Fails if the local founder of the shard has yet to install its copy. Its lack of files proves no loss.
+pub(crate) async fn check_pending_source(context: &Context, shard: &Shard) -> Result<()> {
+    let node_id = context.cluster.get_node_id();
+    let is_pending = (shard.find_member(node_id)).is_some_and(|member| {
+        shard.founding_replicas == [member]
+            && context
+                .replication
+                .get_purged_index(member.replica_id)
+                .is_none()
+    }) && (context
+        .runtime
+        .get_disk()
+        .has_path(&format_source_path(shard.key)))
+    .await?;
+    match is_pending {
+        true => Err(Error::Unavailable(format!(
+            "Peer {node_id} is still replaying the former replica from which an earlier recovery \
+             continues shard {}. If its log shows that the replay fails, move that replica out of \
+             its orphaned/ directory",
+            shard.key.shard_id
+        ))),
+        false => Ok(()),
+    }
+}
+
+/// Returns the local replica of the shard from which a running split derives `child_key`.
+fn find_parent_member(
+    context: &Context,
+    map: &ShardMap,
+    child_key: GlobalShardId,
+) -> Option<ReplicaId> {
+    let (_, parent) = map.find_parent_shard(child_key)?;
+    Some(
+        parent
+            .find_replica(context.cluster.get_node_id())?
+            .replica_id,
+    )
 }
 
 async fn find_retired_copy(
@@ -181,6 +223,20 @@ async fn find_retired_copy(
     let runtime = &context.runtime;
     let map = context.cluster.wait_for_version(request.map_version).await;
     let shard = map.require_shard(request.global_shard_id)?;
+    if let Some((_, parent)) = map.find_parent_shard(shard.key) {
+        check_pending_source(&context, parent).await?;
+        if let Some(replica_id) = find_parent_member(&context, &map, shard.key)
+            && read_manifest(runtime, replica_id).await.is_some()
+        {
+            return Ok(Some(RetiredCopy {
+                collection_id: parent.key.collection_id,
+                is_running_parent: true,
+                last_id: find_last_id(&context, replica_id).await.unwrap_or_default(),
+                replica_id,
+                unfinished_child_id: None,
+            }));
+        }
+    }
     let mut unfinished_child_id = None;
     if let Some(member) = shard.find_member(context.cluster.get_node_id())
         && let Some(manifest) = read_manifest(runtime, member.replica_id).await
@@ -210,9 +266,9 @@ async fn find_retired_copy(
         {
             latest_copy = latest_copy.max(Some(RetiredCopy {
                 collection_id: origin.global_shard_id.collection_id,
-                log_index: manifest
-                    .get_log_index()
-                    .max(find_last_index(&context, replica_id).await),
+                is_running_parent: false,
+                last_id: ShardReplica::get_applied_id(&manifest)?
+                    .max(find_last_id(&context, replica_id).await.unwrap_or_default()),
                 replica_id,
                 unfinished_child_id,
             }));
@@ -233,6 +289,26 @@ async fn wait_for_orphan(context: &Context, replica_id: ReplicaId) -> Result<Opt
     Ok(disk.has_path(&directory).await?.then_some(directory))
 }
 
+/// Returns a checkpoint of the parent `replica_id` that has its cutover, or `None` once that replica is retired.
+async fn capture_parent(
+    context: &Context,
+    child_key: GlobalShardId,
+    replica_id: ReplicaId,
+) -> Option<Arc<Checkpoint>> {
+    loop {
+        let map = context.cluster.load_map();
+        find_parent_member(context, &map, child_key).filter(|&id| id == replica_id)?;
+        let (split, parent) = map.find_parent_shard(child_key)?;
+        if let Some(replica) = context.find_replica(parent.key)
+            && (replica.get_cutover()).is_some_and(|cutover| cutover.split_id == split.id)
+            && replica.get_group().create_checkpoint().await.is_some()
+        {
+            return Some(replica.get_store().get_checkpoint());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Installs the files of a founder whose recovery has selected a retired copy. Returns false if it starts empty.
 pub(crate) async fn install_retired_copy(
     context: &Context,
@@ -244,8 +320,24 @@ pub(crate) async fn install_retired_copy(
     let Some::<RetiredCopy>(copy) = SOURCE_FORMAT.read_file(runtime, &source_path).await? else {
         return Ok(false);
     };
-    let Some(directory) = wait_for_orphan(context, copy.replica_id).await? else {
+    runtime.pass_failpoint("recovery.install_copy").await;
+    // The checkpoint keeps its files until they are linked.
+    let parent_checkpoint = capture_parent(context, global_shard_id, copy.replica_id).await;
+    let (directory, manifest, log) = if let Some(checkpoint) = &parent_checkpoint {
+        let parent_staging = Staging::new(runtime.clone(), copy.replica_id);
+        let directory = parent_staging.get_replica_directory().to_owned();
+        (
+            directory,
+            checkpoint.get_manifest().clone(),
+            OrphanLog::default(),
+        )
+    } else if let Some(directory) = wait_for_orphan(context, copy.replica_id).await? {
+        let content = disk.read_file(&directory.join(MANIFEST_FILE_NAME)).await?;
+        let log = OrphanLog::read_export(runtime, &directory).await?;
+        (directory, Manifest::from_bytes(&content)?, log)
+    } else {
         tracing::warn!(replica_id = %copy.replica_id, "the source of the recovery is gone, so the shard starts empty");
+        store_source(runtime.clone(), global_shard_id, None).await?;
         return Ok(false);
     };
     let map = context.cluster.load_map();
@@ -254,7 +346,7 @@ pub(crate) async fn install_retired_copy(
         .clone();
     drop(map);
     let hashes = Shard::compute_hash_range(global_shard_id.shard_id, collection.config.shard_count);
-    let (log, mut child_log) = (OrphanLog::read_export(runtime, &directory).await?, None);
+    let mut child_log = None;
     if (collection.split_origin).is_some_and(|origin| origin.parent_id == copy.collection_id)
         && let Some(child_id) = copy.unfinished_child_id
         && let Some(child_directory) = wait_for_orphan(context, child_id).await?
@@ -262,8 +354,6 @@ pub(crate) async fn install_retired_copy(
         child_log = Some(OrphanLog::read_export(runtime, &child_directory).await?);
     }
 
-    let manifest =
-        Manifest::from_bytes(&disk.read_file(&directory.join(MANIFEST_FILE_NAME)).await?)?;
     let staging_directory = staging.get_directory().to_owned();
     staging.discard_files().await?;
     disk.create_directory(&staging_directory).await?;
@@ -271,6 +361,7 @@ pub(crate) async fn install_retired_copy(
         let name = descriptor.get_file_name();
         (disk.create_hard_link(&directory.join(&name), &staging_directory.join(&name))).await?;
     }
+    drop(parent_checkpoint);
     let apply_commands = async move |replayer: &mut Replayer| {
         replayer.apply_log(log).await?;
         replayer.retain_range(hashes).await?;

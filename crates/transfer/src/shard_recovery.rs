@@ -13,7 +13,9 @@ use tokio::time::timeout;
 use crate::{
     context::Context,
     peer::{Target, call_peer},
-    retired_copies::{self, RetiredCopy, collect_retired_copies, set_recovery_source},
+    retired_copies::{
+        self, RetiredCopy, check_pending_source, collect_retired_copies, set_recovery_source,
+    },
     staging::Staging,
 };
 
@@ -93,7 +95,8 @@ async fn inspect_replica(
         global_shard_id,
         replica_id,
     } = request.target;
-    context.cluster.wait_for_version(request.map_version).await;
+    let map = context.cluster.wait_for_version(request.map_version).await;
+    check_pending_source(&context, map.require_shard(global_shard_id)?).await?;
     if let Some(replica) = context.find_replica(global_shard_id)
         && replica.get_group().get_member().replica_id == replica_id
     {

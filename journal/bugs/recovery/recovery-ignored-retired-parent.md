@@ -20,4 +20,6 @@ unfinished child if the parent has the cutover.
 
 **Cost.** A new file in `recovery-sources/` and two messages, only between nodes of this release. The orphan keeps its disk space until the operator deletes it.
 
+Another test found [four losses](recovery-selected-a-worse-source.md) around this fix.
+
 **Tests.** `recovery_continues_from_the_parent_of_a_survivor_that_has_missed_the_end_of_the_split`, `recovery_continues_from_the_replica_of_a_returning_node`.

@@ -179,4 +179,23 @@ fn parent_is_redundant_only_while_its_children_have_their_writes() {
         source: RecoverySource::Empty(NodeId(1)),
     });
     assert!(!fixture.map.proves_redundancy(&origin, false));
+    assert!(fixture.map.has_recreated_shard(&origin));
+
+    let (collection_id, shard_count) = (split.child_id, 12);
+    let id = fixture.run_command(
+        SplitCommand::Begin {
+            collection_id,
+            shard_count,
+        }
+        .into(),
+    );
+    let founders = fixture.map.splits[&id].founders.clone();
+    for command in [
+        SplitCommand::Decide { id, founders },
+        SplitCommand::Switch(id),
+        SplitCommand::Retire(id),
+    ] {
+        fixture.run_command(command.into());
+    }
+    assert!(!fixture.map.proves_redundancy(&origin, false));
 }

@@ -575,6 +575,58 @@ fn recovery_continues_from_the_parent_of_a_survivor_that_has_missed_the_end_of_t
     }
 }
 
+/// The returning host has a former replica of the parent, or else is a member of only the parent.
+#[test]
+fn recovery_derives_a_child_from_a_parent_that_is_not_retired() {
+    for is_parent_member in [false, true] {
+        Layout::new(12, 1)
+            .with_rebuilds()
+            .run_scenario(async |scenario| {
+                let [_, _, absent] = scenario.get_replica_hosts();
+                let absent_id = absent.get_node_id();
+                scenario.workload.stop_clients().await;
+                sleep_seconds(1.0).await;
+                let is_rebuilt = || {
+                    (scenario.get_collection(COLLECTION).shards.iter()).all(|shard| {
+                        shard.find_member(absent_id).is_none() && shard.transfer.is_none()
+                    })
+                };
+                if !is_parent_member {
+                    absent.machine.kill_process();
+                    wait_for_condition(is_rebuilt).await;
+                }
+                let retirement = scenario.hold_on_all_hosts("split.retire");
+                let switch = start_and_hold(scenario, 2, "split.switch").await;
+                absent.machine.kill_process();
+                drop(switch);
+                wait_for_condition(|| is_switched(scenario) && is_rebuilt()).await;
+                for host in (0..2).flat_map(|index| scenario.list_replica_hosts(index)) {
+                    host.machine.kill_process();
+                }
+                absent.restart_process();
+                sleep_seconds(6.0).await;
+                if (scenario.load_latest_map().metadata_group.voters.iter())
+                    .filter(|voter| {
+                        !scenario
+                            .find_host(voter.node_id)
+                            .unwrap()
+                            .machine
+                            .is_running()
+                    })
+                    .count()
+                    > 2
+                {
+                    (scenario
+                        .retry_request(|node| async move { node.recover_metadata(true).await }))
+                    .await;
+                }
+                recover_lost_shards(scenario, &absent).await;
+                drop(retirement);
+                scenario.end_outage().await;
+            });
+    }
+}
+
 /// One of two survivors lacks the last writes of the parent, and the other has children with them.
 /// With `loses_parent_files`, those children are the only copy of these writes.
 /// `interrupt_recovery` gets that other survivor and the lagging one, before any shard is recovered.

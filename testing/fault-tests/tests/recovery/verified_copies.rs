@@ -2,11 +2,12 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use futures::future::join_all;
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_write_request};
 use liveshard_history::Write;
 use liveshard_model::{ClusterVersion, Error, NodeId, PENDING_VERIFICATION_TEXT, Result, Service};
 use liveshard_simulator::wait_until;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     corrupt_wal::corrupt_wal,
@@ -289,6 +290,71 @@ fn recovery_continues_from_the_former_replica_with_the_longest_log() {
         assert_eq!(
             majority_loss::count_points(&cluster).await,
             STATIC_POINT_COUNT + 1
+        );
+    });
+}
+
+#[test]
+fn recovery_prefers_a_later_term_to_a_longer_log() {
+    run_seeds(async |simulation| {
+        let (cluster, _, holders) = rebuild_replica(&simulation, ClusterVersion::LATEST, 12).await;
+        let key = cluster.get_collection(NAME).shards[0].key;
+        let get_group = |host: &Host| host.find_replica(key).unwrap().get_group().clone();
+        let (leaders, followers): (Vec<_>, Vec<_>) =
+            (holders.into_iter()).partition(|host| get_group(host).get_status().is_leader);
+        let (deposed, newer) = (&leaders[0], &followers[0]);
+        followers
+            .iter()
+            .for_each(|host| host.machine.pause_process());
+        let writes = (0..20).map(|key| majority_loss::write_unrecorded_point(deposed, key));
+        (timeout(Duration::from_millis(200), join_all(writes)).await).ok();
+        let deposed_index = get_group(deposed).get_progress().last_index;
+        followers
+            .iter()
+            .chain([deposed])
+            .for_each(|host| host.machine.kill_process());
+        followers.iter().for_each(Host::restart_process);
+        sleep(GUARANTEE_TIMEOUT).await;
+        (majority_loss::write_unrecorded_point(newer, 100).await).unwrap();
+        for host in [deposed, newer] {
+            if host.machine.is_running() {
+                assert!(get_group(host).get_progress().last_index < deposed_index);
+            }
+            host.machine.kill_process();
+            wait_until(RECOVERY_TIMEOUT, || {
+                (cluster.get_collection(NAME).shards[0].find_member(host.get_node_id())).is_none()
+            })
+            .await;
+            sleep(Duration::from_secs(8)).await;
+        }
+        stop_hosts(&cluster.list_first_shard_hosts(NAME)).await;
+        [deposed, newer].into_iter().for_each(Host::restart_process);
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        let outcome = majority_loss::recover_shard(deposed, true).await.unwrap();
+        assert_eq!(outcome.source_node_id, Some(newer.get_node_id()));
+        assert_eq!(
+            majority_loss::count_points(&cluster).await,
+            STATIC_POINT_COUNT + 1
+        );
+    });
+}
+
+#[test]
+fn recovery_is_not_repeated_while_its_founder_replays_a_former_replica() {
+    run_seeds(async |simulation| {
+        let (cluster, host, holders) =
+            rebuild_replica(&simulation, ClusterVersion::LATEST, 9).await;
+        stop_hosts(&holders).await;
+        host.restart_process();
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        let failpoint = (host.machine.get_failpoints()).hold_failpoint("recovery.install_copy");
+        majority_loss::recover_shard(&host, true).await.unwrap();
+        let error = majority_loss::recover_shard(&host, true).await.unwrap_err();
+        assert!(error.to_string().contains("still replaying"), "{error}");
+        drop(failpoint);
+        assert_eq!(
+            majority_loss::count_points(&cluster).await,
+            STATIC_POINT_COUNT
         );
     });
 }
