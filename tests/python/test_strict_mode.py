@@ -177,6 +177,19 @@ def test_full_collection_accepts_points_after_a_deletion(
     client.upsert(name, create_points(1, 11))
 
 
+def test_full_collection_accepts_writes_that_add_nothing(client: QdrantClient, name: str) -> None:
+    create_collection(client, name, max_points_count=10)
+    points = create_points(10)
+    client.upsert(name, points)
+    client.upsert(name, points[:1], update_mode=models.UpdateMode.UPDATE_ONLY)
+    set_limits(client, name, max_collection_payload_size_bytes=1)
+    with expect_error(400, "payload storage"):
+        client.set_payload(name, {"size": 1}, [points[0].id])
+    client.update_vectors(name, [models.PointVectors(id=points[0].id, vector=points[0].vector)])
+    client.clear_payload(name, [points[0].id])
+    assert client.retrieve(name, [points[0].id])[0].payload == {}
+
+
 def test_update_replaces_the_limits_of_all_names(cluster: DevCluster, name: str) -> None:
     """Over gRPC, the Python client omits an empty map."""
     client = cluster.connect_client(0, "rest")

@@ -1,6 +1,9 @@
 //! The limits on writes.
 
-use liveshard_model::{CollectionSize, Filter, Point, PointSelector, Result, WriteRequest};
+use liveshard_model::{
+    CollectionSize, Filter, Payload, PayloadUpdate, Point, PointChange, PointSelector, Result,
+    WriteRequest,
+};
 
 use super::{Checker, build_violation, check_limit};
 
@@ -85,6 +88,10 @@ pub(super) fn measure_growth(request: &WriteRequest) -> CollectionSize {
         WriteRequest::Batch(requests) => requests
             .iter()
             .for_each(|request| growth += measure_growth(request)),
+        WriteRequest::Change {
+            change: PointChange::UpdatePayload(PayloadUpdate::Replace(payload)),
+            ..
+        } if *payload == Payload::default() => {}
         WriteRequest::Change { selector, change } => {
             let point_count = match selector {
                 PointSelector::Ids(ids) => ids.len(),
@@ -95,10 +102,18 @@ pub(super) fn measure_growth(request: &WriteRequest) -> CollectionSize {
         WriteRequest::Upsert(points)
         | WriteRequest::ConditionalUpsert { points, .. }
         | WriteRequest::UpdateVectors { points, .. } => {
+            let (allows_insert, has_payloads) = match request {
+                WriteRequest::ConditionalUpsert { condition, .. } => {
+                    (condition.allows_insert, true)
+                }
+                WriteRequest::UpdateVectors { .. } => (false, false),
+                _ => (true, true),
+            };
             for point in points {
-                growth.point_count +=
-                    u64::from(!matches!(request, WriteRequest::UpdateVectors { .. }));
-                growth.payload_bytes += point.payload.as_bytes().len() as u64;
+                growth.point_count += u64::from(allows_insert);
+                if has_payloads {
+                    growth.payload_bytes += point.payload.as_bytes().len() as u64;
+                }
                 growth.vector_bytes += point
                     .vectors
                     .values()
