@@ -4,7 +4,7 @@ use liveshard_model::{
     Condition, Error, Filter, JsonObject, JsonPath, NamedVectors, Payload, PayloadUpdate, Point,
     PointId, Predicate, RESERVED_KEY, Result, SearchEffort, UpsertCondition, Vector, WriteRequest,
 };
-use liveshard_runtime::request_scope::is_request_expensive;
+use liveshard_runtime::request_scope::{bind_to_scope, is_request_expensive};
 use serde::Deserialize;
 
 use crate::errors::reject_feature;
@@ -179,14 +179,27 @@ pub async fn run_conversion<T: Send + 'static>(
     if !is_large || is_request_expensive() {
         return convert();
     }
-    tokio::task::spawn_blocking(convert)
+    tokio::task::spawn_blocking(bind_to_scope(convert))
         .await
         .map_err(|error| Error::Internal(format!("the conversion task failed: {error}")))?
 }
 
 #[cfg(test)]
 mod tests {
+    use liveshard_model::ClusterVersion;
+    use liveshard_runtime::{RequestScope, Runtime, request_scope::get_cluster_version};
+
     use super::*;
+
+    #[tokio::test]
+    async fn large_conversion_has_the_cluster_version_of_its_node() {
+        let directory = tempfile::tempdir().unwrap();
+        let runtime = Runtime::from_host(directory.path()).unwrap();
+        runtime.raise_cluster_version(ClusterVersion::V4);
+        let conversion = run_conversion(true, || Ok(get_cluster_version()));
+        let version = RequestScope::new(&runtime).run_inline(conversion).await;
+        assert_eq!(version, Ok(ClusterVersion::V4));
+    }
 
     #[test]
     fn escaped_reserved_key_is_rejected_and_the_same_value_is_not() {

@@ -393,6 +393,15 @@ pub fn release_memory(byte_count: usize) {
     }
 }
 
+/// Makes `job` run in the current scope on any thread. Its time does not make the request expensive.
+pub fn bind_to_scope<T>(job: impl FnOnce() -> T) -> impl FnOnce() -> T {
+    let scope = RequestScope::find_current();
+    move || match scope {
+        Some(scope) => CURRENT_SCOPE.sync_scope(scope, job),
+        None => job(),
+    }
+}
+
 /// Returns the cluster version of the request's node, or the latest one outside a scope.
 pub fn get_cluster_version() -> ClusterVersion {
     (CURRENT_SCOPE.try_with(|scope| scope.runtime.get_cluster_version()))
