@@ -59,6 +59,15 @@ A shard with two or more voters writes no mirror, unless it shares a batch with 
 
 The first version of the search let each found batch extend to the end of the damage. That is quadratic in the old content of a recycled file, so each now ends at the next.
 
+## Entries from before the mirrors
+
+An independent, model-run test lost writes to one sector after all: 10 of 50 after a lower `replication_factor`, and all 50 after an earlier salvage, which copies
+entries without mirrors and merges them into one record. Only new appends were mirrored, and steady writes postponed the checkpoint.
+
+A sole voter now takes a checkpoint once it has applied the entries that it had at its start, at the change of its voters, or at the upgrade. Mirroring in the
+salvage was rejected by reasoning, since it covers one of these cases. The cost is one checkpoint after each crash of such a replica. Its entries stay exposed
+until that has ended. `last_replica_takes_a_checkpoint_of_its_entries_without_a_mirror` tests it.
+
 ## Limits
 
 The two copies are adjacent, so 8 KiB of damage can destroy both copies of a small batch. A salvage then serves the earlier writes, as before.

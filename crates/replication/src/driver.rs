@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use liveshard_model::{ReplicaId, ReplicaLag, SpaceLevel};
+use liveshard_model::{ClusterVersion, ReplicaId, ReplicaLag, SpaceLevel};
 use liveshard_raft::{Condition, Effect, Entry, LogId, LoggedConfiguration, Member, Message, Raft};
 use liveshard_wal::{WalError, WalSequence};
 use tokio::sync::oneshot;
@@ -105,6 +105,7 @@ impl Driver {
         checkpoint_index: Option<u64>,
     ) -> Self {
         raft.set_recipients(restrictions.state.compute_recipients());
+        let unmirrored_index = Some(raft.get_log().get_last_index());
         Self {
             raft,
             restrictions,
@@ -112,6 +113,7 @@ impl Driver {
                 checkpoint_index,
                 requested_index: None,
                 archived_index: None,
+                unmirrored_index,
             },
             proposals: VecDeque::new(),
             is_stopped: false,
@@ -301,6 +303,11 @@ impl Group {
             lags.extend(driver.lags.iter_follower_lags());
         }
         self.expire_refused_append(driver);
+        let is_mirrored = self.is_sole_voter(driver)
+            && self.0.context.runtime.get_cluster_version() >= ClusterVersion::V5;
+        if (driver.retention).cover_unmirrored_entries(is_mirrored, driver.raft.get_log()) {
+            self.0.apply_work_available.notify_one();
+        }
         let condition = Condition {
             avoids_leadership: tick.avoids_leadership || driver.is_stalled(),
             is_log_full: tick.is_log_full || driver.refused_append.is_some(),

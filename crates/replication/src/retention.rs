@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use liveshard_raft::AUDIT_INTERVAL;
+use liveshard_raft::{AUDIT_INTERVAL, Log};
 use liveshard_wal::find_first_index;
 use tokio::time::Instant;
 
@@ -20,6 +20,8 @@ pub(crate) struct Retention {
     pub requested_index: Option<u64>,
     /// From `StateMachine::get_archived_index`, with the time of its last change.
     pub archived_index: Option<(u64, Instant)>,
+    /// The last index from before the WAL began to mirror the entries of this sole voter.
+    pub unmirrored_index: Option<u64>,
 }
 
 impl Retention {
@@ -27,6 +29,22 @@ impl Retention {
         if self.archived_index.map(|(index, _)| index) != index {
             self.archived_index = index.map(|index| (index, Instant::now()));
         }
+    }
+
+    /// Requests a checkpoint for the entries that a sole voter has only once: those from before a
+    /// change of the voters, a salvage or an upgrade. Returns whether it did.
+    pub fn cover_unmirrored_entries(&mut self, is_mirrored: bool, log: &Log) -> bool {
+        if !is_mirrored {
+            self.unmirrored_index = None;
+            return false;
+        }
+        let index = *self.unmirrored_index.get_or_insert(log.get_last_index());
+        let covered_index = self.checkpoint_index.max(self.requested_index);
+        let is_due = covered_index.unwrap_or(0) < index && index <= log.get_applied_index();
+        if is_due {
+            self.requested_index = Some(index);
+        }
+        is_due
     }
 
     pub fn is_checkpoint_requested(&self) -> bool {

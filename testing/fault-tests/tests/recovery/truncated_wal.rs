@@ -141,6 +141,42 @@ fn only_replica_loses_no_write_with_one_destroyed_sector() {
     }
 }
 
+/// The writes prevent the checkpoint of an idle replica.
+#[test]
+fn last_replica_takes_a_checkpoint_of_its_entries_without_a_mirror() {
+    run_seeds(async |simulation| {
+        let (cluster, host) = write_marked_point(&simulation, 3, 3).await;
+        let key = cluster.get_collection(NAME).shards[0].key;
+        let marked_index = host
+            .find_replica(key)
+            .unwrap()
+            .get_store()
+            .load_view()
+            .get_log_index();
+        let update = liveshard_model::UpdateCollection {
+            replication_factor: Some(1),
+            tuning_patch: Default::default(),
+        };
+        (host
+            .run_request(async |node| node.update_collection(NAME, update).await)
+            .await)
+            .unwrap();
+        for _ in 0..30 {
+            upsert_marked_point(&host).await;
+            sleep(GUARANTEE_TIMEOUT / 4).await;
+        }
+        let [holder] = &cluster.list_first_shard_hosts(NAME)[..] else {
+            panic!("the shard has several replicas");
+        };
+        let checkpoint = holder
+            .find_replica(key)
+            .unwrap()
+            .get_store()
+            .get_checkpoint();
+        assert!(checkpoint.get_manifest().get_log_index() >= marked_index);
+    });
+}
+
 #[test]
 fn replicated_shard_logs_each_write_once() {
     run_seeds(async |simulation| {
