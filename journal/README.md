@@ -304,6 +304,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A join is refused for the registration of its own address](bugs/membership/join-behind-its-own-registration.md)
 - [A join evicted a node that ran, or whose disk was needed](bugs/membership/join-evicts-needed-node.md)
 - [A node that joined a recovered copy shut down the original cluster](bugs/membership/joined-copy-removed-originals.md)
+- [A replica that needed a checkpoint blocked the replacement of a lost disk](bugs/membership/lagging-replica-blocked-a-replacement.md)
 - [Late heartbeats counted as a crash loop](bugs/membership/late-heartbeats-as-crash-loop.md)
 - [A late node took a skip and new voters for a recovered copy](bugs/membership/late-node-refused-new-voters.md)
 - [A second split postponed the minority's refusal](bugs/membership/late-refusal-after-a-second-split.md)
@@ -414,6 +415,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A recovery emptied shards whose parent a survivor had](bugs/recovery/recovery-ignored-retired-parent.md)
 - [A metadata recovery replayed an overwritten deletion](bugs/recovery/recovery-replayed-overwritten-command.md)
 - [A metadata recovery reused the versions and ids of a skip](bugs/recovery/recovery-reused-skipped-versions.md)
+- [`recover shard` selected a worse source than it had](bugs/recovery/recovery-selected-a-worse-source.md)
 - [A shard recovery selected an older former replica](bugs/recovery/recovery-selected-older-replica.md)
 - [A metadata recovery undid an acknowledged deletion](bugs/recovery/recovery-undid-deletion.md)
 - [A rejoin deleted the last copies of a collection that a metadata recovery had lost](bugs/recovery/rejoin-deleted-lost-collection.md)
@@ -421,6 +423,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A rejoin is refused with a false reason beside an only survivor](bugs/recovery/rejoin-refused-beside-only-survivor.md)
 - [A recovery during a split left the replicas of a new shard different](bugs/recovery/second-cutover-diverged-children.md)
 - [A second metadata recovery reused the ids of the first](bugs/recovery/second-recovery-reused-ids.md)
+- [A survivor ignored the map of a metadata recovery](bugs/recovery/survivor-ignored-the-founder.md)
 - [A node acted on a map that it had not stored](bugs/recovery/unstored-map.md)
 
 ## bugs/rollback-detection
@@ -450,6 +453,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Stop words with a diacritic were kept](bugs/search/accented-stop-words-were-kept.md)
 - [Facets of an array field stalled the searches of other collections](bugs/search/array-facet-cost.md)
 - [A burst of exact searches ended a node](bugs/search/burst-of-exact-searches.md)
+- [`dbsf` inverted a sparse `mmr` prefetch](bugs/search/dbsf-inverted-a-sparse-mmr-prefetch.md)
 - [`dbsf` discarded the scores of an `mmr` prefetch](bugs/search/dbsf-over-mmr.md)
 - [Deleted rows made replicas return different hits](bugs/search/deleted-rows-and-replica-results.md)
 - [Searches by many examples had a fixed number of candidates](bugs/search/discovery-recall.md)
@@ -496,6 +500,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Errors of the command line printed misplaced secrets](bugs/security/errors-printed-secrets.md)
 - [Idle connections delayed all new ones](bugs/security/idle-connections-without-a-key.md)
 - [A description revealed the token that passes a migration lock](bugs/security/lock-token-allowed-writes.md)
+- [A revoked token was authenticated](bugs/security/revoked-token-was-authenticated.md)
 - [Commands needed system certificates for `http://`](bugs/security/system-certificates.md)
 - [A secret without quotes became another secret](bugs/security/unquoted-secret-was-converted.md)
 
@@ -553,10 +558,13 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A new replication factor missed the shards of a starting split](bugs/transfers/factor-update-missed-split-children.md)
 - [A corrupt, full or starting replica counted as healthy](bugs/transfers/impaired-replicas-counted-as-healthy.md)
 - [A late node kept retired replicas](bugs/transfers/late-node-kept-retired-replicas.md)
+- [A lower replication factor dropped the only replica that was not draining](bugs/transfers/lower-factor-dropped-new-replica.md)
 - [A node in maintenance copied a shard whose leader had moved](bugs/transfers/maintenance-copied-shard-after-move.md)
+- [Maintenance stopped the rack repair](bugs/transfers/maintenance-stopped-rack-repair.md)
 - [Writes outpaced a move, or a rebuild beside many writers](bugs/transfers/moves-and-many-writers.md)
 - [A power loss just after a cutover needed a long-dead node](bugs/transfers/power-loss-after-cutover.md)
 - [A rebuild never ended while writes outpaced it](bugs/transfers/rebuild-outrun-by-writes.md)
+- [A rebuild cycled through nodes without memory, and `status` hid a full node](bugs/transfers/rebuild-repeated-on-full-nodes.md)
 - [A repeated `replication_factor` aborts a `drop_replica`](bugs/transfers/repeated-factor-aborts-drop.md)
 - [A rack with under half of the nodes had the node majority](bugs/transfers/returned-nodes-made-a-rack-critical.md)
 - [A returning node deleted the only intact copy of a record](bugs/transfers/returning-node-deleted-intact-copy.md)
@@ -570,6 +578,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A failed rise of the cluster version prevented a downgrade](bugs/upgrades/failed-version-rise.md)
 - [`--max-cluster-version` was silently ignored in a join](bugs/upgrades/ignored-max-cluster-version.md)
 - [An empty node cannot join after an upgrade that no cached map has](bugs/upgrades/join-after-uncached-upgrade.md)
+- [A large upsert used the latest analyzer during an upgrade](bugs/upgrades/large-upsert-used-the-latest-analyzer.md)
 - [Shards read datetimes by different rules in cluster version 1](bugs/upgrades/mixed-release-datetimes.md)
 - [A codebook was calibrated for another search than the one that used it](bugs/upgrades/mixed-release-recall.md)
 - [Pages that shift without a write](bugs/upgrades/pages-at-a-version-rise.md)
@@ -610,6 +619,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A batch with operations by filter got the wrong status](bugs/writes/mixed-batch-statuses.md)
 - [An overload limit outlasted an idle period](bugs/writes/overload-after-idleness.md)
 - [A write beyond a payload limit was applied in part](bugs/writes/payload-limits-across-shards.md)
+- [A size limit refused writes that add nothing](bugs/writes/size-limit-refused-writes-that-add-nothing.md)
 - [A refused write to several shards got status 504](bugs/writes/statuses-of-multi-shard-writes.md)
 - [An entry larger than a peer message](bugs/writes/unbounded-entry-size.md)
 - [One `update_filter` occupied all apply threads](bugs/writes/update-filter-occupied-apply-threads.md)
