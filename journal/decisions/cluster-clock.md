@@ -59,7 +59,7 @@ must still succeed. Only the last option was built.
 ## What remains
 
 - Nothing is archived during an undecided tie. `status` shows the lag or the gap, and only the log and a refused restore name the clocks.
-- A pause that stops both clocks of a machine is [corrected only by another node that leads the shard](../bugs/backups/paused-machine-dated-writes-too-early.md).
+- A pause that stops both clocks of a machine is [detected from 100 ms on, and only while a peer answers](../bugs/backups/paused-machine-dated-writes-too-early.md).
 - Two clocks that are wrong alike count as a majority while the others do not run.
 - If most clocks are wrong from their start, or step by less than 5 s, restores are wrong by that error.
 - A jump of most clocks is noticed per node, within about a second of its next read.

@@ -4,6 +4,9 @@
 //! Each clock is held as its offset from this node's monotonic clock, so a jump of one wall clock
 //! changes no other sample. An even number of clocks can be tied. The time that a node has last
 //! confirmed then decides, and without one the cluster's time is unknown.
+//!
+//! A pause that stops both local clocks makes all samples too early, and only a peer can show that. So
+//! each `Cluster::require_node_majority` compares the clocks of its responders with the cluster's time.
 
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
@@ -90,10 +93,21 @@ struct Sample {
     instant: Instant,
     /// When the clock's process started, or the clock last jumped or differed from the median.
     stable_instant: Option<Instant>,
+    /// The duration of the call, by which `stable_instant` can be too late.
+    round_trip_time: Duration,
     tie_vote: TieVote,
 }
 
 impl Sample {
+    /// Returns for how long the local monotonic clock has stood still since `previous`. Nothing else
+    /// moves a peer's `stable_instant` back.
+    fn find_local_pause(self, previous: Self) -> Option<Duration> {
+        let pause = (previous.stable_instant?).checked_duration_since(self.stable_instant?)?;
+        let max_error =
+            previous.round_trip_time + (self.instant - previous.instant) / DRIFT_DIVISOR;
+        (pause > max_error + MAX_AGREEMENT_ERROR).then_some(pause)
+    }
+
     fn extrapolate_to(self, instant: Instant) -> Self {
         let drift = to_offset((instant - self.instant) / DRIFT_DIVISOR);
         Self {
@@ -185,6 +199,12 @@ struct State {
     local_sample: Option<Sample>,
     /// The start of the last round, and the local offset at that time.
     last_round: Option<(Instant, Offset)>,
+    /// The start of the last round that a peer has answered, or that needed none.
+    answered_round_instant: Option<Instant>,
+    /// Reads wait until `answered_round_instant` has reached this instant.
+    min_round_instant: Option<Instant>,
+    /// The responders of majority rounds whose clocks were last ahead of `last_median`.
+    leading_offsets: BTreeMap<NodeId, Offset>,
     /// The last reading of the cluster's time.
     last_median: Option<(Instant, Offset)>,
     /// The last reading that had the sample of a peer, or the local clock if it agreed with that.
@@ -237,6 +257,18 @@ impl Cluster {
     pub fn get_clock(&self) -> &Arc<ClusterClock> {
         &self.clock
     }
+
+    /// Like `ClusterClock::read_stamp_time`, for a caller that has not called `require_node_majority`.
+    pub async fn read_confirmed_stamp_time(
+        &self,
+        map: &ShardMap,
+        collection_id: CollectionId,
+    ) -> Result<Option<Duration>> {
+        if map.find_backup_schedule(collection_id).is_some() {
+            self.require_node_majority().await?;
+        }
+        self.clock.read_stamp_time(map, collection_id).await
+    }
 }
 
 impl ClusterClock {
@@ -282,7 +314,7 @@ impl ClusterClock {
     }
 
     /// Returns the time for a command of the collection. It is `None` in a tie, and if the collection has no
-    /// backup schedule in `map`.
+    /// backup schedule in `map`. The command's request must have called `require_node_majority`.
     pub async fn read_stamp_time(
         self: &Arc<Self>,
         map: &ShardMap,
@@ -294,21 +326,32 @@ impl ClusterClock {
         })
     }
 
-    /// Returns the time that a leader adds to a command of the collection, without waiting or sending. It is
-    /// `None` without recent samples, below cluster version 5, and wherever `read_stamp_time` is.
-    pub fn try_read_leader_time(
-        &self,
-        map: &ShardMap,
-        collection_id: CollectionId,
-    ) -> Option<Duration> {
-        map.find_backup_schedule(collection_id)?;
-        let local_sample = self.sample_local_clock();
-        if self.membership.runtime.get_cluster_version() < ClusterVersion::V5
-            || self.find_round_age(local_sample)? >= MAX_ROUND_AGE
-        {
-            return None;
+    /// Makes reads wait for new samples, unless the `unix_times` of a majority round show that this
+    /// machine has not been paused. A peer whose clock stays ahead causes that only once.
+    pub(crate) fn compare_peer_times(&self, unix_times: &[(NodeId, Duration)]) {
+        let (mut state, instant) = (self.state.lock(), Instant::now());
+        let Some((_, median_offset)) = state.last_median else {
+            state.min_round_instant = Some(instant);
+            return;
+        };
+        let mut peer_times = (unix_times
+            .iter()
+            .filter(|(id, _)| *id != self.membership.node_id))
+        .peekable();
+        let mut may_have_paused = peer_times.peek().is_none();
+        for &(node_id, unix_time) in peer_times {
+            let offset = to_offset(unix_time) - to_offset(instant - self.start_instant);
+            if offset > median_offset + to_offset(MAX_AGREEMENT_ERROR)
+                && (state.leading_offsets.get(&node_id))
+                    .is_none_or(|&known| compute_difference(known, offset) > MAX_AGREEMENT_ERROR)
+            {
+                state.leading_offsets.insert(node_id, offset);
+                may_have_paused = true;
+            }
         }
-        Some(self.compute_time(local_sample).ok()?.unix_time)
+        if may_have_paused {
+            state.min_round_instant = Some(instant);
+        }
     }
 
     async fn read_time_or_tie(self: &Arc<Self>) -> Result<Result<ClusterTime, Tie>> {
@@ -322,25 +365,30 @@ impl ClusterClock {
 
     /// Returns a sample of the local clock, once those of the peers are recent.
     async fn wait_for_samples(self: &Arc<Self>) -> Result<Sample> {
-        let mut backoff = FIRST_ROUND_BACKOFF;
+        let (mut backoff, min_instant) = (FIRST_ROUND_BACKOFF, self.state.lock().min_round_instant);
+        let find_usable_age = |local_sample| {
+            self.find_round_age(local_sample).filter(|&age| {
+                age < MAX_ROUND_AGE && self.state.lock().answered_round_instant >= min_instant
+            })
+        };
+        let has_samples = || find_usable_age(self.sample_local_clock()).is_some();
         loop {
             let local_sample = self.sample_local_clock();
-            let round_age = self.find_round_age(local_sample);
             if self.membership.runtime.get_cluster_version() < ClusterVersion::V5 {
                 return Ok(local_sample);
             }
-            if round_age.is_some_and(|age| age < MAX_ROUND_AGE) {
-                if round_age >= Some(ROUND_INTERVAL) {
+            if let Some(round_age) = find_usable_age(local_sample) {
+                if round_age >= ROUND_INTERVAL {
                     self.start_background_round();
                 }
                 return Ok(local_sample);
             }
             let permit = self.round_permit.acquire().await;
-            let has_samples = (self.find_round_age(self.sample_local_clock()))
-                .is_some_and(|age| age < MAX_ROUND_AGE)
-                || !backoff.is_expired() && self.run_round(true).await;
+            if !has_samples() && !backoff.is_expired() {
+                self.run_round(true).await;
+            }
             drop(permit);
-            if !has_samples {
+            if !has_samples() {
                 if backoff.is_expired() {
                     return Err(Error::Unavailable(format!(
                         "Peer {} cannot compare its clock with that of any other peer",
@@ -402,6 +450,7 @@ impl ClusterClock {
             max_offset: offset,
             instant,
             stable_instant: previous.map_or(Some(instant), |previous| previous.stable_instant),
+            round_trip_time: Duration::ZERO,
             tie_vote,
         })
     }
@@ -474,9 +523,8 @@ impl ClusterClock {
         })
     }
 
-    /// Returns false if this node has no sample of a peer, although it needs one. With `is_awaited`,
-    /// it ends once a majority agrees with the local clock.
-    async fn run_round(&self, is_awaited: bool) -> bool {
+    /// With `is_awaited`, it ends once a majority agrees with the local clock.
+    async fn run_round(&self, is_awaited: bool) {
         let (membership, local_sample) = (&self.membership, self.sample_local_clock());
         let map = membership.load_map();
         let peer_ids = (map.nodes.keys().copied()).filter(|&id| {
@@ -494,9 +542,21 @@ impl ClusterClock {
                 break;
             }
         }
-        let is_alone = peer_count == 0 && membership.has_node_majority();
-        let are_previous_samples_valid = self.find_round_age(local_sample).is_some();
+        let is_alone = peer_count == 0 && map.has_node_majority(|id| id == membership.node_id);
+        let mut are_previous_samples_valid = self.find_round_age(local_sample).is_some();
         let (mut state, response_count) = (self.state.lock(), samples.len());
+        let pauses = (samples.iter())
+            .filter_map(|(id, sample)| sample.find_local_pause(*state.peer_samples.get(id)?));
+        if let Some(pause) = pauses.max() {
+            are_previous_samples_valid = false;
+            (state.confirmed_median.iter_mut()).for_each(|(_, offset)| *offset += to_offset(pause));
+        }
+        if is_alone || response_count > 0 {
+            state.answered_round_instant = Some(local_sample.instant);
+        }
+        state
+            .leading_offsets
+            .retain(|id, _| map.nodes.contains_key(id));
         for (id, previous) in std::mem::take(&mut state.peer_samples) {
             // An old sample is so wide that it agrees with both clocks of a tie.
             let is_kept = response_count == 0
@@ -512,7 +572,6 @@ impl ClusterClock {
         let has_samples = is_alone || !samples.is_empty();
         state.peer_samples = samples;
         state.last_round = has_samples.then_some((local_sample.instant, local_sample.min_offset));
-        has_samples
     }
 
     async fn sample_peer(&self, node_id: NodeId) -> Option<(NodeId, Sample)> {
@@ -529,6 +588,7 @@ impl ClusterClock {
             instant,
             // `None` precedes the start of this machine.
             stable_instant: instant.checked_sub(reading.stable_duration),
+            round_trip_time: instant - send_instant,
             tie_vote: reading.tie_vote,
         };
         Some((node_id, sample))

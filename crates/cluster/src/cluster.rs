@@ -248,14 +248,16 @@ impl Cluster {
 
     /// Fails with `Error::Unavailable` unless the node majority answers heartbeats that are sent after
     /// this call (G7). Retries while `has_node_majority` holds. A node that has just started or
-    /// resumed gets a few heartbeat intervals to establish that.
+    /// resumed gets a few heartbeat intervals to establish that. Afterwards, a pause of this machine
+    /// does not make the cluster's time earlier than this call.
     pub async fn require_node_majority(&self) -> Result<()> {
         const GRACE_PERIOD: Duration = Duration::from_millis(400);
         const CHECK_INTERVAL: Duration = Duration::from_millis(100);
         let confirm_majority = async {
             let mut backoff = Backoff::for_foreground().with_timeout(METADATA_TIMEOUT);
             while !backoff.is_expired() && self.wait_for_node_majority(GRACE_PERIOD).await {
-                if self.majority_delegation.confirm_majority().await {
+                if let Some(round) = self.majority_delegation.confirm_majority().await {
+                    self.clock.compare_peer_times(&round.unix_times);
                     return true;
                 }
                 backoff.wait_for_retry().await;

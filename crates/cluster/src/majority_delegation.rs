@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::{
     Membership,
-    majority_probes::{Responders, compute_round_interval, is_majority},
+    majority_probes::{MajorityRound, Responders, compute_round_interval, is_majority},
 };
 
 /// A smaller cluster saves too few messages for the additional round trip.
@@ -39,7 +39,23 @@ struct ProbeMajority;
 impl Rpc for ProbeMajority {
     const NAME: &'static str = "cluster.probe_majority";
     const CLASS: TrafficClass = TrafficClass::Control;
-    type Response = Option<Arc<Responders>>;
+    type Response = Option<Responders>;
+}
+
+/// Replaces `ProbeMajority` from cluster version 5 on.
+#[derive(Serialize, Deserialize)]
+struct RunMajorityRound;
+
+impl Rpc for RunMajorityRound {
+    const NAME: &'static str = "cluster.run_majority_round";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Option<MajorityRound>;
+}
+
+async fn run_delegated_round(membership: &Membership) -> Option<MajorityRound> {
+    let mut round = Arc::unwrap_or_clone(membership.majority_probes.wait_for_round().await?);
+    (round.unix_times).push((membership.node_id, membership.runtime.get_unix_time()));
+    Some(round)
 }
 
 pub(crate) struct MajorityDelegation {
@@ -54,7 +70,12 @@ impl MajorityDelegation {
         let delegate = membership.clone();
         (membership.transport).register_handler(move |_, ProbeMajority| {
             let membership = delegate.clone();
-            async move { membership.majority_probes.wait_for_round().await }
+            async move { Some(run_delegated_round(&membership).await?.responders) }
+        });
+        let delegate = membership.clone();
+        (membership.transport).register_handler(move |_, RunMajorityRound| {
+            let membership = delegate.clone();
+            async move { run_delegated_round(&membership).await }
         });
         Arc::new(Self {
             membership: membership.clone(),
@@ -63,10 +84,9 @@ impl MajorityDelegation {
         })
     }
 
-    /// Returns whether a round that starts after this call reaches the node majority.
-    pub async fn confirm_majority(&self) -> bool {
-        let own_round =
-            async { (self.membership.majority_probes.wait_for_round().await).is_some() };
+    /// Returns a round that starts after this call, unless it misses the node majority.
+    pub async fn confirm_majority(&self) -> Option<Arc<MajorityRound>> {
+        let own_round = self.membership.majority_probes.wait_for_round();
         let Some(((node_id, hedge_delay), _permit)) =
             (self.choose_delegate()).zip(self.call_permits.try_acquire().ok())
         else {
@@ -74,15 +94,15 @@ impl MajorityDelegation {
         };
         let mut call = Box::pin(self.call_delegate(node_id));
         let early_result = timeout(hedge_delay, &mut call).await;
-        if early_result == Ok(Some(true)) {
-            return true;
+        if let Ok(Some(round)) = early_result {
+            return Some(round);
         }
         tokio::select! {
             biased;
-            Some(true) = call, if early_result.is_err() => true,
-            is_confirmed = own_round => {
+            Some(round) = call, if early_result.is_err() => Some(round),
+            round = own_round => {
                 *self.resume_time.lock() = Instant::now() + SUSPENSION_DURATION;
-                is_confirmed
+                round
             }
         }
     }
@@ -113,11 +133,16 @@ impl MajorityDelegation {
     }
 
     /// The delegate's map may differ, so this node decides whether the responders are a majority.
-    async fn call_delegate(&self, node_id: NodeId) -> Option<bool> {
-        let membership = &self.membership;
-        let response = membership.transport.call(node_id, &ProbeMajority).await;
-        let mut responders = Arc::unwrap_or_clone(response.ok()??);
-        responders.node_ids.insert(membership.node_id);
-        Some(is_majority(membership, &responders).await)
+    async fn call_delegate(&self, node_id: NodeId) -> Option<Arc<MajorityRound>> {
+        let (membership, transport) = (&self.membership, &self.membership.transport);
+        let mut round = match membership.runtime.get_cluster_version() >= ClusterVersion::V5 {
+            true => transport.call(node_id, &RunMajorityRound).await.ok()??,
+            false => MajorityRound {
+                responders: transport.call(node_id, &ProbeMajority).await.ok()??,
+                unix_times: Vec::new(),
+            },
+        };
+        round.responders.node_ids.insert(membership.node_id);
+        (is_majority(membership, &round.responders).await).then(|| Arc::new(round))
     }
 }

@@ -52,19 +52,28 @@ pub(crate) struct Responders {
     newest_map: (MapVersion, NodeId),
 }
 
+/// The result of a round that has reached the node majority.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MajorityRound {
+    pub responders: Responders,
+    /// The wall clocks of the responders during the round. Empty below cluster version 5.
+    pub unix_times: Vec<(NodeId, Duration)>,
+}
+
+type ProbeResult = Result<(Gauges, Option<Duration>), RpcError>;
 /// The unanswered heartbeats of one round.
-type ProbeCalls<'a> = FuturesUnordered<BoxFuture<'a, (NodeId, Result<Gauges, RpcError>)>>;
+type ProbeCalls<'a> = FuturesUnordered<BoxFuture<'a, (NodeId, ProbeResult)>>;
 
 #[derive(Default)]
 pub(crate) struct MajorityProbes {
     /// The requests that the next round confirms. A failed round drops them.
-    waiters: Mutex<Vec<oneshot::Sender<Arc<Responders>>>>,
+    waiters: Mutex<Vec<oneshot::Sender<Arc<MajorityRound>>>>,
     waiter_added: Notify,
 }
 
 impl MajorityProbes {
     /// Waits for a round that starts after this call. Returns `None` unless it reaches the node majority.
-    pub async fn wait_for_round(&self) -> Option<Arc<Responders>> {
+    pub async fn wait_for_round(&self) -> Option<Arc<MajorityRound>> {
         let (sender, receiver) = oneshot::channel();
         self.waiters.lock().push(sender);
         self.waiter_added.notify_one();
@@ -85,13 +94,13 @@ pub(crate) async fn run_majority_probes(membership: Arc<Membership>) {
             .await;
         let mut calls = ProbeCalls::new();
         let round = timeout(ROUND_TIMEOUT, probe_majority(&membership, &mut calls)).await;
-        let Some(responders) = round.ok().flatten().map(Arc::new) else {
+        let Some(round) = round.ok().flatten().map(Arc::new) else {
             continue;
         };
         for waiter in waiters {
-            let _ = waiter.send(responders.clone());
+            let _ = waiter.send(round.clone());
         }
-        let interval = compute_round_interval(responders.node_ids.len() - 1);
+        let interval = compute_round_interval(round.responders.node_ids.len() - 1);
         if !interval.is_zero() {
             // A call that is dropped costs a cancellation and a heartbeat.
             let _ = timeout_at(start_time + interval, calls.count()).await;
@@ -109,7 +118,7 @@ pub(crate) fn compute_round_interval(peer_count: usize) -> Duration {
 async fn probe_majority<'a>(
     membership: &'a Membership,
     calls: &mut ProbeCalls<'a>,
-) -> Option<Responders> {
+) -> Option<MajorityRound> {
     let (map, transport) = (membership.load_map(), &membership.transport);
     // The uncounted nodes may count in a newer map.
     let mut peer_ids = (map.nodes.keys().copied())
@@ -130,7 +139,12 @@ async fn probe_majority<'a>(
         .filter(|&&node_id| map.is_node_counted(node_id));
     let required_count =
         counted_ids.count() / 2 + usize::from(!map.is_node_counted(membership.node_id));
-    let probe_peer = |id| (transport.probe_peer(id).map(move |result| (id, result))).boxed();
+    let probe_peer = |id| {
+        (transport
+            .probe_peer_clock(id)
+            .map(move |result| (id, result)))
+        .boxed()
+    };
     let mut hedge_delay = MIN_HEDGE_DELAY;
     for node_id in (peer_ids.by_ref()).take(required_count + required_count / PEER_COUNT_PER_SPARE)
     {
@@ -142,25 +156,30 @@ async fn probe_majority<'a>(
         node_ids: BTreeSet::from([membership.node_id]),
         newest_map: (map.version, membership.node_id),
     };
+    let mut unix_times = Vec::new();
     while !is_majority(membership, &responders).await {
-        let (gauges, node_id) = loop {
+        let ((gauges, unix_time), node_id) = loop {
             let response = match peer_ids.len() {
                 0 => Some(calls.next().await?),
                 _ => timeout(hedge_delay, calls.next()).await.unwrap_or_default(),
             };
             match response {
-                Some((node_id, Ok(gauges))) => break (gauges, node_id),
+                Some((node_id, Ok(response))) => break (response, node_id),
                 Some((_, Err(_))) => calls.extend(peer_ids.next().map(probe_peer)),
                 None => calls.extend(peer_ids.by_ref().map(probe_peer)),
             }
         };
         responders.newest_map = responders.newest_map.max((gauges.map_version, node_id));
         responders.node_ids.insert(node_id);
+        unix_times.extend(unix_time.map(|unix_time| (node_id, unix_time)));
     }
     // This node may have received a newer map during the round.
     let own_map = (membership.load_map().version, membership.node_id);
     responders.newest_map = responders.newest_map.max(own_map);
-    Some(responders)
+    Some(MajorityRound {
+        responders,
+        unix_times,
+    })
 }
 
 /// Whether `responders` are the node majority, also in the newest map that one of them has reported.

@@ -104,7 +104,7 @@ pub enum CommandStamp {
     /// Since cluster version 5. The cluster's time was unknown, so the command ends the shard's chain.
     Undated,
     /// Since cluster version 5. It follows the coordinator's stamp, and raises its time to that of the
-    /// proposal. A coordinator whose clocks have stopped during a pause is behind until its next round.
+    /// proposal. It is only read.
     LeaderTime(Duration),
 }
 
@@ -195,12 +195,6 @@ impl ShardCommand {
     ) -> postcard::Result<(Self, Option<CommandStamp>)> {
         let (command, suffix) = postcard::take_from_bytes(bytes)?;
         Ok((command, CommandStamp::from_suffix(suffix)?))
-    }
-
-    /// Returns the encoded `command`, followed by a `CommandStamp::LeaderTime`.
-    pub fn append_leader_time(command: &[u8], time: Duration) -> Bytes {
-        let stamp = encode_value(&CommandStamp::LeaderTime(time));
-        [command, &stamp].concat().into()
     }
 }
 

@@ -35,8 +35,9 @@ impl SnapshotCoordinator {
         })
     }
 
-    /// Returns the cluster's time, with the precision of the archive.
+    /// Returns the cluster's time, with the precision of the archive. No pause of this machine makes it too early.
     pub(crate) async fn read_time(&self) -> Result<Duration> {
+        self.cluster.require_node_majority().await?;
         let time = self.cluster.get_clock().read_time().await?;
         Ok(truncate_to_micros(time.unix_time))
     }

@@ -99,6 +99,33 @@ impl Rpc for TimedHeartbeat {
     type Response = (Gauges, Option<Duration>);
 }
 
+/// A `Heartbeat` whose response has the receiver's wall clock. Since cluster version 5.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClockHeartbeat(pub Gauges);
+
+impl Rpc for ClockHeartbeat {
+    const NAME: &'static str = "transport.clock_heartbeat";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    const WAITS_FOR_SUSPECT_PEER: bool = true;
+    type Response = (Gauges, Duration);
+}
+
+impl Transport {
+    /// Like `probe_peer`. From cluster version 5, it also returns the peer's Unix time.
+    pub async fn probe_peer_clock(
+        &self,
+        node_id: NodeId,
+    ) -> Result<(Gauges, Option<Duration>), RpcError> {
+        if self.0.runtime.get_cluster_version() < ClusterVersion::V5 {
+            return Ok((self.probe_peer(node_id).await?, None));
+        }
+        let connection = self.get_connection(node_id, TrafficClass::Control, true)?;
+        let heartbeat = ClockHeartbeat(*self.0.gauges.lock());
+        let (gauges, unix_time) = connection.call(&heartbeat, false).await?;
+        Ok((gauges, Some(unix_time)))
+    }
+}
+
 impl Shared {
     /// Records the `gauges` of the peer `from`, and returns those of this node.
     pub(crate) fn exchange_gauges(&self, from: NodeId, gauges: Gauges) -> Gauges {

@@ -23,7 +23,7 @@ use crate::{
     },
     handlers::{Handlers, erase_request_handler},
     handshake::{Hello, Identity, OutdatedPeerError, open_connection},
-    heartbeat::{Heartbeat, monitor_peer, send_heartbeat},
+    heartbeat::{ClockHeartbeat, Heartbeat, monitor_peer, send_heartbeat},
     heartbeat_schedule::LatePeerReport,
     inbound::Acceptor,
     lineage::Lineage,
@@ -165,6 +165,11 @@ impl Transport {
         let shared = self.0.clone();
         self.register_handler(move |from, Heartbeat(gauges)| {
             std::future::ready(shared.exchange_gauges(from, gauges))
+        });
+        let shared = self.0.clone();
+        self.register_handler(move |from, ClockHeartbeat(gauges)| {
+            let gauges = shared.exchange_gauges(from, gauges);
+            std::future::ready((gauges, shared.runtime.get_unix_time()))
         });
         let shared = self.0.clone();
         self.register_handler(move |from, heartbeat| {
@@ -460,7 +465,7 @@ impl Transport {
         }
     }
 
-    fn get_connection(
+    pub(crate) fn get_connection(
         &self,
         node_id: NodeId,
         class: TrafficClass,

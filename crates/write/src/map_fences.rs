@@ -95,10 +95,12 @@ pub async fn complete_fences(runtime: Runtime, cluster: Cluster, reconciler: Rec
                 && !proposals.contains_key(&key)
                 && replica.get_group().get_status().is_leader
             {
-                let (group, clock) = (replica.get_group().clone(), cluster.get_clock().clone());
+                let (group, cluster) = (replica.get_group().clone(), cluster.clone());
                 let map = map.clone();
                 let proposal = async move {
-                    if let Ok(time) = clock.read_stamp_time(&map, key.collection_id).await
+                    if let Ok(time) = cluster
+                        .read_confirmed_stamp_time(&map, key.collection_id)
+                        .await
                         && (time.is_some() || !command.is_chain_start())
                     {
                         let command = command.to_stamped_bytes(time, &map, key.collection_id);

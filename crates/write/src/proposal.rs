@@ -79,11 +79,12 @@ pub async fn propose_to_shard(
         shard_id,
     };
     let (map, id) = (proposer.cluster.load_map(), resolved.collection.id);
-    let time = proposer
-        .cluster
-        .get_clock()
-        .read_stamp_time(&map, id)
-        .await?;
+    let time = match command {
+        ShardCommand::Write { .. } | ShardCommand::TryWrite { .. } => {
+            (proposer.cluster.get_clock().read_stamp_time(&map, id)).await?
+        }
+        _ => Box::pin(proposer.cluster.read_confirmed_stamp_time(&map, id)).await?,
+    };
     let proposal = Proposal {
         global_shard_id,
         request_id: request_lease.get_id(),

@@ -116,7 +116,7 @@ pub(crate) async fn propose_locally(
     // A recovered shard must not store the write in a column that it is about to remove.
     if let Some(command) = find_missed_schema(&server.cluster, &replica) {
         let (map, id) = (server.cluster.load_map(), replica.get_key().collection_id);
-        let time = server.cluster.get_clock().read_stamp_time(&map, id).await;
+        let time = server.cluster.read_confirmed_stamp_time(&map, id).await;
         let time = time.map_err(|_| ProposalFailure::NoNodeMajority)?;
         let command = command.to_stamped_bytes(time, &map, id);
         replica.get_group().propose_command(None, command).await?;
@@ -124,14 +124,12 @@ pub(crate) async fn propose_locally(
     if let Some(memory) = memory {
         memory.set_byte_count(COPIES_PER_LOGGED_COMMAND * cost.command_bytes);
     }
-    let leader_time = (server.cluster.get_clock())
-        .try_read_leader_time(&server.cluster.load_map(), replica.get_key().collection_id);
-    let command = match leader_time {
-        Some(time) => ShardCommand::append_leader_time(&proposal.command, time),
-        None => proposal.command.clone(),
-    };
     let output = replica
-        .propose_command(proposal.request_id, command, proposal.is_growth)
+        .propose_command(
+            proposal.request_id,
+            proposal.command.clone(),
+            proposal.is_growth,
+        )
         .await?;
     if let Some((slot, _memtable_admission)) = admission {
         slot.complete_write();

@@ -32,13 +32,18 @@ def preload_faketime(node: Node) -> None:
         }
 
 
-def check_promise(cluster: Cluster, is_control: bool) -> str | None:
+def check_promise(cluster: Cluster, is_control: bool, has_dead_node: bool = False) -> str | None:
     store_flag = f"--backup-store={cluster.directory / 'store'}"
-    node, _, paused_node = cluster.start_nodes(3, store_flag, prepare_node=preload_faketime)
-    node.create_collection("products", shard_number=3, replication_factor=1)
+    node, other_node, paused_node = cluster.start_nodes(
+        3, store_flag, prepare_node=preload_faketime
+    )
+    replication_factor = 3 if has_dead_node else 1
+    node.create_collection("products", shard_number=3, replication_factor=replication_factor)
     schedule = {"interval_seconds": 3600, "retention_seconds": 3600}
     node.fetch_result("PUT", f"{COLLECTION}/backups/schedule", schedule)
     paused_node.upsert_ids("products", range(POINT_COUNT))
+    if has_dead_node:
+        other_node.stop_process()
     paused_node.send_signal(signal.SIGSTOP)
     pause_time = time.monotonic()
     time.sleep(5)
@@ -48,11 +53,14 @@ def check_promise(cluster: Cluster, is_control: bool) -> str | None:
         set_clock_offset(paused_node, pause_time + 0.01 - time.monotonic())
     paused_node.send_signal(signal.SIGCONT)
     paused_node.try_upsert_ids("products", range(POINT_COUNT, 2 * POINT_COUNT), 20)
+    if has_dead_node:
+        other_node.start_process()
     wait_until(node.is_cluster_healthy, 60, "healthy shards")
 
     body = {"collection_name": "restored", "time": restore_time.isoformat()}
     status, response = node.send_request("POST", f"{COLLECTION}/backups/restore", body, 120)
-    if status == 400 and "the store covers only" in response["status"]["error"]:
+    # Two running clocks that differ can be tied, which leaves a gap.
+    if has_dead_node and status == 400 and "the store covers only" in response["status"]["error"]:
         return None
     if status != 200:
         raise SetupError(f"the restore to {restore_time} returned {status}: {response}")

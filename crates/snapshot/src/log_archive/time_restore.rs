@@ -194,8 +194,9 @@ impl Planner<'_> {
         };
         let sync = async {
             // No archive advances while the clocks are tied.
-            self.snapshots.read_time().await?;
-            sync_collection(self.snapshots, collection, self.time).await
+            let now = self.snapshots.read_time().await?;
+            let min_time = if is_latest { now } else { self.time };
+            sync_collection(self.snapshots, collection, min_time).await
         };
         let result = match timeout(SYNC_TIMEOUT, sync).await {
             Ok(result) => result.map_err(|error| error.to_string()),

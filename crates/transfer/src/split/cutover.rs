@@ -43,8 +43,8 @@ pub(crate) async fn complete_cutover(context: &Context, replica: &ShardReplica) 
         drop(statuses.wait_for(|status| status.is_leader).await);
         if let Some(cutover) = find_missing_cutover(&map) {
             context.runtime.pass_failpoint("split.cutover").await;
-            let clock = context.cluster.get_clock();
-            let Ok(time) = clock.read_stamp_time(&map, collection_id).await else {
+            let time = (context.cluster).read_confirmed_stamp_time(&map, collection_id);
+            let Ok(time) = time.await else {
                 continue;
             };
             let command =

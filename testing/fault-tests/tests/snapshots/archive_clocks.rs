@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use crate::{backups::list_backups, fixture::*, time_restores::*};
 
 const HOUR_MS: i64 = 3_600_000;
+const PAUSE_MS: i64 = 4000;
 
 impl Fixture {
     /// Writes `keys` through `host`.
@@ -64,9 +65,8 @@ fn one_wrong_clock_changes_no_restore() {
 /// The simulator cannot stop one monotonic clock. Instead all other clocks advance by less than a jump,
 /// and every node but the coordinator samples them.
 #[test]
-fn leader_corrects_the_time_of_a_coordinator_whose_clocks_have_stopped() {
+fn coordinator_whose_clocks_have_stopped_dates_no_write_too_early() {
     run_simulation(1, async |simulation| {
-        const PAUSE_MS: i64 = 4000;
         let fixture = Fixture::start(&simulation, 5, 100).await;
         fixture.cluster.set_replication_factor(SOURCE, 1).await;
         fixture.cluster.wait_for_convergence().await;
@@ -90,6 +90,55 @@ fn leader_corrects_the_time_of_a_coordinator_whose_clocks_have_stopped() {
         coordinator.machine.set_clock_offset_ms(PAUSE_MS);
         sleep(ARCHIVE_DELAY).await;
         fixture.check_restore(&state).await;
+    });
+}
+
+/// Returns the host that has the only replica of shard 0, and the others.
+async fn schedule_single_replicas(fixture: &Fixture) -> (Host, Vec<Host>) {
+    fixture.cluster.set_replication_factor(SOURCE, 1).await;
+    fixture.cluster.wait_for_convergence().await;
+    let mut hosts = fixture.cluster.list_hosts();
+    set_schedule(&hosts[0], Some(DAILY_POLICY)).await.unwrap();
+    let key = fixture.cluster.get_collection(SOURCE).shards[0].key;
+    let index = (hosts.iter()).position(|host| host.find_replica(key).is_some());
+    (hosts.remove(index.unwrap()), hosts)
+}
+
+/// From 16 hosts on, a delegate runs the majority round.
+#[test]
+fn leader_whose_clocks_have_stopped_dates_no_write_too_early() {
+    for (seed, host_count) in [(1, 3), (2, 17)] {
+        run_simulation(seed, async |simulation| {
+            let fixture = Fixture::start(&simulation, host_count, 100).await;
+            let (leader, other_hosts) = schedule_single_replicas(&fixture).await;
+            let mut state = fixture.upsert_and_save(&leader, 0..40, 1).await;
+            (other_hosts.iter()).for_each(|host| host.machine.set_clock_offset_ms(PAUSE_MS));
+            state.time += Duration::from_millis(PAUSE_MS as u64 / 2);
+            fixture.upsert_and_save(&leader, 0..40, 2).await;
+            leader.machine.set_clock_offset_ms(PAUSE_MS);
+            sleep(ARCHIVE_DELAY).await;
+            fixture.check_restore(&state).await;
+        });
+    }
+}
+
+#[test]
+fn latest_has_every_write_through_a_node_whose_clocks_have_stopped() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let mut hosts = fixture.cluster.list_hosts();
+        let paused_host = hosts.pop().unwrap();
+        fixture.upsert_and_save(&paused_host, 0..40, 1).await;
+        // The cursors then cover the time of `paused_host`.
+        let request = TimeRestore {
+            is_dry_run: true,
+            ..create_time_restore(None)
+        };
+        (hosts.iter()).for_each(|host| host.machine.set_clock_offset_ms(PAUSE_MS));
+        run_time_restore(&hosts[0], request).await.unwrap();
+        let state = fixture.upsert_and_save(&hosts[0], 0..40, 2).await;
+        restore_to_time(&paused_host, None).await.unwrap();
+        fixture.check_restored_state(&state).await;
     });
 }
 
