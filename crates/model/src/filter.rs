@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
-use crate::{ExactNumber, GeoArea, JsonPath, PointId, TextParams, VectorName};
+use crate::{
+    ExactNumber, GeoArea, JsonPath, PointId, TextParams, VectorName, format::deserialize_nested,
+};
 
 /// Matches when all its clauses do. An empty clause matches every point.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,9 +55,10 @@ pub enum Condition {
     /// One element of the array at `key` matches the whole `filter`.
     Nested {
         key: JsonPath,
+        #[serde(deserialize_with = "deserialize_nested")]
         filter: Filter,
     },
-    Filter(Filter),
+    Filter(#[serde(deserialize_with = "deserialize_nested")] Filter),
     Slice(Slice),
 }
 

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, Result, Tagged};
+use liveshard_model::{Error, MapVersion, Result, Tagged, format::MAX_NESTING_DEPTH};
 use liveshard_replication::{CommandFilter, InitialState, OrphanLog, StateMachine};
 use liveshard_storage::{Checkpoint, ReplicaStore, View};
 use tokio::sync::SetOnce;
@@ -66,7 +66,16 @@ impl Replayer {
         command: Bytes,
         end_time: Duration,
     ) -> Result<Option<Duration>> {
-        let (mut command, stamp) = self.machine.decode_command(command).await?;
+        let create_error = |cause: String| {
+            Error::InvalidInput(format!(
+                "entry {index} of the log archive is invalid: {cause}"
+            ))
+        };
+        let (mut command, stamp) = (self.machine.decode_command(command).await).map_err(|error| {
+            create_error(format!(
+                "it is malformed, nested over {MAX_NESTING_DEPTH} levels, or from a later release: {error}"
+            ))
+        })?;
         let time = stamp.as_ref().and_then(CommandStamp::get_time);
         if time > Some(end_time) {
             return Ok(time);
@@ -86,11 +95,7 @@ impl Replayer {
                 .try_for_each(|(name, params)| params.validate_for_name(name)),
             _ => Ok(()),
         };
-        validation.map_err(|error| {
-            Error::InvalidInput(format!(
-                "entry {index} of the log archive is invalid: {error}"
-            ))
-        })?;
+        validation.map_err(|error| create_error(error.to_string()))?;
         self.execute_command(index, command, stamp).await?;
         Ok(None)
     }

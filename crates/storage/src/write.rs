@@ -3,7 +3,7 @@
 use liveshard_index::EncodedVector;
 use liveshard_model::{
     ContentHash, Error, Filter, Payload, Point, PointChange, PointId, UpsertCondition, Vector,
-    VectorName,
+    VectorName, format::deserialize_nested,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub enum ShardWrite {
         filter: Option<Filter>,
     },
     /// Each write sees the effects of the preceding ones. If one is not applied, none is.
-    Batch(Vec<ShardWrite>),
+    Batch(#[serde(deserialize_with = "deserialize_nested")] Vec<ShardWrite>),
     /// Since cluster version 2. Changes each point that still has the given version.
     ChangeVersions {
         points: Vec<(PointId, u64)>,
@@ -41,7 +41,7 @@ pub enum ShardWrite {
         change: PointChange,
     },
     /// Since cluster version 2. Also enforces `limits::MERGED_PAYLOAD_VALUE_COUNT`.
-    WithValueLimit(Box<ShardWrite>),
+    WithValueLimit(#[serde(deserialize_with = "deserialize_nested")] Box<ShardWrite>),
 }
 
 impl ShardWrite {

@@ -5,7 +5,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Tagged, has_positional_encoding};
 
-const POSITIONAL_FILE_VERSION: u32 = 1;
+pub const POSITIONAL_FILE_VERSION: u32 = 1;
 pub const TAGGED_FILE_VERSION: u32 = 2;
 
 #[derive(Serialize)]

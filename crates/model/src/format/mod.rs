@@ -6,12 +6,16 @@
 mod collection;
 pub(crate) mod extensible_option;
 mod file_body;
+mod nesting;
 mod tagged;
 #[cfg(test)]
 mod tests;
 mod vector;
 
-pub use file_body::{TAGGED_FILE_VERSION, decode_file_body, select_file_body};
+pub use file_body::{
+    POSITIONAL_FILE_VERSION, TAGGED_FILE_VERSION, decode_file_body, select_file_body,
+};
+pub use nesting::{MAX_NESTING_DEPTH, deserialize_nested};
 use serde::Serialize;
 pub use tagged::{Compact, Tagged};
 
