@@ -3,7 +3,13 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
-use liveshard_model::{BackupInfo, ConfigRecord, ContentHash, Error, NodeId, Result, ShardId};
+use liveshard_model::{
+    BackupInfo, ClusterVersion, ConfigRecord, ContentHash, Error, FieldSchema, NodeId, Result,
+    ShardId, Tagged,
+    format::{
+        POSITIONAL_FILE_VERSION, TAGGED_FILE_VERSION, decode_file_body, has_positional_encoding,
+    },
+};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 
 use crate::{ArchiveBase, BackupSummary, SnapshotIndex, format::PLAN_FORMAT};
@@ -25,7 +31,46 @@ pub struct BackupPlan {
 
 impl BackupPlan {
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
-        PLAN_FORMAT.decode_extensible_value(bytes)
+        PLAN_FORMAT.decode_by_version(bytes, |version, body| {
+            if version == TAGGED_FILE_VERSION {
+                return decode_file_body(version, body);
+            }
+            match postcard::take_from_bytes(body)? {
+                (plan, []) => Ok(plan),
+                (Self { files, .. }, suffix) => {
+                    postcard::from_bytes(suffix).map(|Tagged(plan)| Self { files, ..plan })
+                }
+            }
+        })
+    }
+
+    /// A deletion needs `files` of every plan in the store, also a deletion by an earlier release. So from
+    /// cluster version 5, a positional plan with `files` precedes the content that such a release would refuse.
+    pub fn to_shared_bytes(&self, cluster_version: ClusterVersion) -> Bytes {
+        let schemas = self.index.config.payload_schema.values();
+        let index_version = (schemas.map(FieldSchema::get_min_cluster_version))
+            .fold(ClusterVersion::MINIMUM, Ord::max);
+        // Release 0.4.0 can restore such an index, and needs format version 2 for that.
+        let has_v4_index = index_version == ClusterVersion::V4
+            || index_version < ClusterVersion::V4 && !has_positional_encoding(&self.index);
+        if cluster_version < ClusterVersion::V5 || has_v4_index || has_positional_encoding(self) {
+            return self.to_bytes();
+        }
+        let mut suffix = self.clone();
+        let mut prefix = Self {
+            files: std::mem::take(&mut suffix.files),
+            base: None,
+            config_record: None,
+            ..suffix.clone()
+        };
+        if index_version >= ClusterVersion::V5 {
+            // An earlier release refuses to restore an index without manifests.
+            prefix.index.manifests.clear();
+            prefix.index.codebooks.clear();
+            prefix.index.config.vectors.clear();
+            prefix.index.config.payload_schema.clear();
+        }
+        (PLAN_FORMAT.with_version(POSITIONAL_FILE_VERSION)).encode_value(&(prefix, Tagged(suffix)))
     }
 
     pub fn to_bytes(&self) -> Bytes {

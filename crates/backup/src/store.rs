@@ -29,7 +29,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use liveshard_model::{
-    ArchiveId, BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result, limits::Limit,
+    ArchiveId, BackupInfo, ByteStream, ClusterId, ClusterVersion, ContentHash, Error, Result,
+    limits::Limit,
 };
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::ChunkSource;
@@ -106,6 +107,10 @@ impl BackupStore {
     /// Includes incomplete backups, and reads no plan.
     pub async fn list_backup_names(&self) -> Result<BTreeSet<String>> {
         self.list_names(PLANS_PREFIX).await
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.url.starts_with("file://")
     }
 
     /// A directory whose file system is not mounted is a store without backups.
@@ -208,8 +213,10 @@ impl BackupStore {
         plan: &mut BackupPlan,
         files: Vec<FileDescriptor>,
         parent: Option<&BackupPlan>,
+        cluster_version: ClusterVersion,
     ) -> Result<()> {
-        self.write_plan(plan, files.clone(), parent).await?;
+        self.write_plan(plan, files.clone(), parent, cluster_version)
+            .await?;
         if let Some(parent) = parent
             && self.has_object(DELETED_PREFIX, &parent.name).await?
         {
@@ -217,7 +224,7 @@ impl BackupStore {
             // first write from replacing the second plan.
             self.delete_backup(&plan.name).await?;
             plan.name += "-full";
-            self.write_plan(plan, files, None).await?;
+            self.write_plan(plan, files, None, cluster_version).await?;
         }
         Ok(())
     }
@@ -477,10 +484,15 @@ impl BackupStore {
         plan: &mut BackupPlan,
         files: Vec<FileDescriptor>,
         parent: Option<&BackupPlan>,
+        cluster_version: ClusterVersion,
     ) -> Result<()> {
         self.assign_files(plan, files, parent).await?;
-        self.write_object(PLANS_PREFIX, &plan.name, plan.to_bytes())
-            .await
+        self.write_object(
+            PLANS_PREFIX,
+            &plan.name,
+            plan.to_shared_bytes(cluster_version),
+        )
+        .await
     }
 
     /// Returns the objects that only deleted backups need, or `None` if another deletion began
@@ -628,8 +640,27 @@ impl BackupStore {
     }
 
     async fn find_object_size(&self, path: &Path) -> Result<Option<u64>> {
-        let result = self.objects.head(path).await.map_err(convert_error);
-        ignore_not_found(result.map(|object| object.size))
+        match self.objects.head(path).await {
+            // S3 hides the absence of a key from a caller that may not list the whole bucket.
+            Err(object_store::Error::PermissionDenied { .. })
+                if self.is_listed(path).await == Ok(false) =>
+            {
+                Ok(None)
+            }
+            result => ignore_not_found(result.map(|object| object.size).map_err(convert_error)),
+        }
+    }
+
+    /// Requires a store whose listings are sorted, as those of S3 are.
+    async fn is_listed(&self, path: &Path) -> Result<bool> {
+        let parent = path.parent().unwrap_or_default();
+        let mut offset = path.to_string();
+        offset.pop();
+        let offset = Path::parse(offset).unwrap_or_else(|_| parent.clone());
+        let objects = self.objects.list_with_offset(Some(&parent), &offset);
+        let mut objects = objects.try_skip_while(|object| ready(Ok(object.location < *path)));
+        let object = objects.try_next().await.map_err(convert_error)?;
+        Ok(object.is_some_and(|object| object.location == *path))
     }
 
     pub(crate) async fn write_object(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_backup::{BackupPlan, BackupSummary, SnapshotIndex};
+use liveshard_backup::{ArchiveBase, BackupPlan, BackupSummary, SnapshotIndex};
 use liveshard_model::*;
 use liveshard_runtime::FileFormat;
 use liveshard_shard_map::CodebookInfo;
@@ -87,4 +87,53 @@ fn summary_has_its_golden_bytes() {
     let summary = BackupSummary::from_plan(&create_plan());
     assert_eq!(summary.to_bytes(), SUMMARY_V1);
     assert_eq!(BackupSummary::from_bytes(SUMMARY_V1).unwrap(), summary);
+}
+
+/// Releases 0.3.0 and 0.4.0 ignore the bytes after a positional plan.
+#[test]
+fn earlier_releases_decode_the_files_of_a_plan_of_cluster_version_5() {
+    let format = FileFormat {
+        magic: *b"LSBACKUP",
+        version: 1,
+    };
+    let base = ArchiveBase {
+        archive_id: ArchiveId(1),
+        time: Duration::ZERO,
+        links: Vec::new(),
+    };
+    let mut plan = BackupPlan {
+        base: Some(base),
+        ..create_plan()
+    };
+    assert_eq!(plan.to_shared_bytes(ClusterVersion::V4), plan.to_bytes());
+    let decode_prefix = |plan: &BackupPlan| {
+        let content = plan.to_shared_bytes(ClusterVersion::V5);
+        assert_eq!(
+            BackupPlan::from_bytes(&content).unwrap().to_bytes(),
+            plan.to_bytes()
+        );
+        format.decode_value::<BackupPlan>(&content).unwrap()
+    };
+    assert_eq!(decode_prefix(&plan).to_bytes(), PLAN_V1);
+
+    let analysis = TextAnalysis {
+        version: AnalyzerVersion::V2,
+        ..TextAnalysis::default()
+    };
+    let params = TextParams {
+        analysis: Some(analysis.into()),
+        tokenizer: Tokenizer::Word,
+        lowercase: true,
+        min_token_length: None,
+        max_token_length: None,
+    };
+    let schema = FieldSchema {
+        field_type: FieldType::Text(params),
+        tuning: Payload::default(),
+    };
+    assert_eq!(schema.get_min_cluster_version(), ClusterVersion::V5);
+    (plan.index.config.payload_schema).insert("c".parse().unwrap(), schema);
+    let prefix = decode_prefix(&plan);
+    assert_eq!(prefix.files, plan.files);
+    assert!(prefix.index.manifests.is_empty());
 }

@@ -15,6 +15,7 @@ mod probe_budgets;
 mod redundancy;
 mod snapshot;
 mod snapshot_holders;
+mod snapshot_quota;
 mod split;
 mod suspension;
 mod transfer;

@@ -21,6 +21,8 @@ pub struct Snapshot {
     pub owner_node_id: NodeId,
     /// `None` during creation, and for the temporary files of an upload or a backup.
     pub publication: Option<SnapshotPublication>,
+    /// Since cluster version 5. Until the publication, the collection in whose quota it counts.
+    pub pending_collection_name: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,10 +69,13 @@ impl Restore {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FinishedRestore {
     pub scope: SnapshotScope,
     pub outcome: Result<()>,
+    /// Since cluster version 5. Whether this shard restore has added no index that changes what filters
+    /// match, so that the other shards may still accept earlier maps.
+    pub preserves_matches: bool,
 }
 
 /// The variant order is part of the stored format: append new variants.
@@ -123,6 +128,13 @@ pub enum SnapshotCommand {
         payload_schema: PayloadSchema,
         metadata: Payload,
         codebooks: BTreeMap<VectorName, CodebookInfo>,
+    },
+    /// `BeginSnapshot` for one that will be published. It needs the quota of its collection. Requires
+    /// cluster version 5.
+    BeginCollectionSnapshot {
+        name: String,
+        owner_node_id: NodeId,
+        collection_name: String,
     },
 }
 

@@ -97,7 +97,7 @@ async fn prepare_backup(
         manifests,
         config_record,
         ..
-    } = capture_shards(snapshots, failover, collection, None, &preferred_ids).await?;
+    } = capture_shards(snapshots, failover, collection, None, &preferred_ids, false).await?;
     let files = reader.list_all_files(&manifests);
     let base = match start_cursors {
         Some(cursors) => Some(create_base(snapshots, collection, &reader.index, cursors).await?),
@@ -214,8 +214,14 @@ async fn begin_backup(
     snapshots.runtime.pass_failpoint("backup.write_plan").await;
     let descriptors = backup.files.iter().map(|(_, file)| file.clone()).collect();
     let store = snapshots.repository.require_store()?;
+    let cluster_version = snapshots.runtime.get_cluster_version();
     match store
-        .begin_backup(&mut backup.plan, descriptors, backup.parent.as_ref())
+        .begin_backup(
+            &mut backup.plan,
+            descriptors,
+            backup.parent.as_ref(),
+            cluster_version,
+        )
         .await
     {
         Ok(()) => Ok(backup),

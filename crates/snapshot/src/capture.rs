@@ -77,14 +77,17 @@ pub(crate) fn check_restores(
 }
 
 /// Captures `shard_id`, or else all shards, each on its node of `preferred_ids` if possible.
+/// `is_published` is whether the caller will publish the snapshot.
 pub(crate) async fn capture_shards(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &Failover,
     collection: &Collection,
     shard_id: Option<ShardId>,
     preferred_ids: &BTreeMap<ShardId, NodeId>,
+    is_published: bool,
 ) -> Result<Capture> {
-    let lease = SnapshotLease::begin_snapshot(snapshots).await?;
+    let collection_name = is_published.then_some(collection.name.as_str());
+    let lease = SnapshotLease::begin_snapshot(snapshots, collection_name).await?;
     let mut index = SnapshotIndex {
         cluster_id: snapshots.cluster.load_map().cluster_id,
         collection_id: collection.id,

@@ -56,7 +56,15 @@ async fn try_create_snapshot(
         contents,
         reader,
         ..
-    } = capture_shards(snapshots, failover, collection, shard_id, &preferred_ids).await?;
+    } = capture_shards(
+        snapshots,
+        failover,
+        collection,
+        shard_id,
+        &preferred_ids,
+        true,
+    )
+    .await?;
     let creation_time = reader.index.creation_time;
     let (size_bytes, checksum) = compute_checksum(stream_archive(reader).await?).await?;
     let info = SnapshotInfo {

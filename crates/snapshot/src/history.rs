@@ -79,6 +79,7 @@ async fn compare_with_capture(
         collection,
         Some(shard_id),
         &preferred_ids,
+        false,
     )
     .await?;
     let current = capture.reader.open_checkpoint(shard_id).await?;

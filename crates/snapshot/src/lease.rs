@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use liveshard_model::{Result, SnapshotId};
+use liveshard_model::{ClusterVersion, Result, SnapshotId};
 use liveshard_shard_map::SnapshotCommand;
 
 use crate::coordinator::SnapshotCoordinator;
@@ -21,7 +21,11 @@ pub(crate) struct SnapshotLease {
 }
 
 impl SnapshotLease {
-    pub async fn begin_snapshot(snapshots: &Arc<SnapshotCoordinator>) -> Result<Self> {
+    /// A snapshot that will be published has a `collection_name`, in whose quota it counts.
+    pub async fn begin_snapshot(
+        snapshots: &Arc<SnapshotCoordinator>,
+        collection_name: Option<&str>,
+    ) -> Result<Self> {
         let start_time = snapshots.read_max_time().await?;
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + start_time);
         let time = time.to_string().replace(['T', ':', 'Z'], "-");
@@ -33,9 +37,18 @@ impl SnapshotLease {
             name: name.clone(),
             start_time,
         };
-        let command = SnapshotCommand::BeginSnapshot {
-            name,
-            owner_node_id: snapshots.cluster.get_node_id(),
+        let owner_node_id = snapshots.cluster.get_node_id();
+        let has_quotas = snapshots.cluster.load_map().cluster_version >= ClusterVersion::V5;
+        let command = match collection_name.filter(|_| has_quotas) {
+            Some(collection_name) => SnapshotCommand::BeginCollectionSnapshot {
+                name,
+                owner_node_id,
+                collection_name: collection_name.into(),
+            },
+            None => SnapshotCommand::BeginSnapshot {
+                name,
+                owner_node_id,
+            },
         };
         lease.id = snapshots.cluster.submit_command(command.into()).await?;
         Ok(lease)

@@ -112,7 +112,8 @@ async fn delete_abandoned_snapshots(
                 && snapshots.cluster.is_first_reachable_node(map)
         }
     };
-    let find_abandoned_id = |map: &ShardMap| {
+    let find_abandoned_id = || {
+        let map = &snapshots.cluster.load_map();
         let mut snapshots = map.snapshots.iter();
         let entry = snapshots.find(|(id, snapshot)| {
             is_abandoned(map, snapshot) && map.find_snapshot_reader(**id).is_none()
@@ -121,16 +122,16 @@ async fn delete_abandoned_snapshots(
     };
     loop {
         sleep(SCAN_INTERVAL).await;
-        let abandoned_id = find_abandoned_id(&snapshots.cluster.load_map());
         // The map may be stale, so the command itself refuses to delete a published snapshot.
-        if let Some(id) = abandoned_id
-            && let command = (SnapshotCommand::DeleteSnapshot {
+        while let Some(id) = find_abandoned_id() {
+            let command = SnapshotCommand::DeleteSnapshot {
                 id,
                 is_published: false,
-            })
-            && let Err(error) = snapshots.cluster.submit_command(command.into()).await
-        {
-            tracing::debug!(snapshot_id = %id, %error, "cannot delete an abandoned snapshot");
+            };
+            if let Err(error) = snapshots.cluster.submit_command(command.into()).await {
+                tracing::debug!(snapshot_id = %id, %error, "cannot delete an abandoned snapshot");
+                break;
+            }
         }
     }
 }

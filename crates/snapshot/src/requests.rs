@@ -24,6 +24,7 @@ pub async fn create_snapshot(
     let collection = resolve_scope(&map, &scope)?;
     // An asynchronous request could not report this later.
     check_restores(&map, &collection, scope.shard_id)?;
+    map.check_snapshot_count(&collection.name)?;
     drop(map);
     let creation = create_snapshot_with_failover(snapshots.clone(), collection, scope.shard_id);
     if !is_asynchronous {

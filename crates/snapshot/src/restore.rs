@@ -83,7 +83,7 @@ pub(crate) async fn restore_input(
             let (destination, placement) =
                 plan_destination(&restores, &scope, &index, &options).await?;
             let (lease, holder_ids) = (
-                SnapshotLease::begin_snapshot(&restores.snapshots).await?,
+                SnapshotLease::begin_snapshot(&restores.snapshots, None).await?,
                 select_holders(&restores, placement),
             );
             let checksum =

@@ -153,8 +153,9 @@ async fn is_restore_served(restores: &RestoreCoordinator, id: RestoreId) -> bool
     is_served
 }
 
-/// Returns whether all shards refuse the maps that lack an index that the shard restore `id` added.
-/// Its completion fences only the group that it replaces.
+/// Makes all shards refuse the maps that lack an index that the shard restore `id` added, because its
+/// completion fences only the group that it replaces. Returns false while an unfenced shard could match
+/// a filter without that index.
 async fn try_fence_indexes(
     restores: &RestoreCoordinator,
     id: RestoreId,
@@ -162,19 +163,16 @@ async fn try_fence_indexes(
 ) -> bool {
     let map = restores.cluster.load_map();
     let version = map.get_minimum_map_version(collection_id);
-    let is_shard_restore =
-        (map.finished_restores.get(&id)).is_some_and(|restore| restore.scope.shard_id.is_some());
-    let collection = map.collections.get(&collection_id).cloned();
+    let restore = (map.finished_restores.get(&id).cloned())
+        .filter(|restore| restore.scope.shard_id.is_some() && version > id);
+    let Some((restore, collection)) = restore.zip(map.collections.get(&collection_id).cloned())
+    else {
+        return true;
+    };
     drop(map);
-    match collection.filter(|_| is_shard_restore && version > id) {
-        Some(collection) => timeout(
-            FENCE_TIMEOUT,
-            fence_collection(&restores.proposer, collection, version),
-        )
-        .await
-        .is_ok_and(|errors| errors.is_empty()),
-        None => true,
-    }
+    let fence = fence_collection(&restores.proposer, collection, version);
+    (timeout(FENCE_TIMEOUT, fence).await).is_ok_and(|errors| errors.is_empty())
+        || restore.preserves_matches
 }
 
 /// Waits for the outcome of the restore, and then until all its live replicas serve.
@@ -188,7 +186,7 @@ pub(crate) async fn wait_for_restore(restores: &RestoreCoordinator, id: RestoreI
         sleep(POLL_INTERVAL).await;
     }
     Err(Error::UnknownOutcome(format!(
-        "Restore {id} is complete, but some replicas did not open within {STARTUP_TIMEOUT:?}"
+        "Restore {id} is complete, but some replicas did not open, or a shard did not confirm its new index, within {STARTUP_TIMEOUT:?}"
     )))
 }
 

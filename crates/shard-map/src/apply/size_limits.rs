@@ -2,7 +2,7 @@
 //! may keep its size or shrink.
 
 use liveshard_model::{
-    CollectionConfig, Result, Tagged,
+    ClusterVersion, CollectionConfig, Result, Tagged,
     limits::{self, Limit},
 };
 use postcard::experimental::serialized_size;
@@ -76,7 +76,16 @@ pub(super) fn check_result(
     }
     let maps = [previous_map, map];
     check_growth(limits::ALIAS_COUNT, maps.map(|map| map.aliases.len()))?;
-    check_growth(map_limit, maps.map(count_serialized_bytes))
+    let map_sizes = maps.map(count_serialized_bytes);
+    check_growth(map_limit, map_sizes)?;
+    match command {
+        Command::Snapshot(SnapshotCommand::PublishSnapshot { publication, .. })
+            if map.cluster_version >= ClusterVersion::V5 =>
+        {
+            map.check_snapshot_bytes(&publication.scope.collection_name, map_sizes[1])
+        }
+        _ => Ok(()),
+    }
 }
 
 fn check_config(configs: [&CollectionConfig; 2]) -> Result<()> {

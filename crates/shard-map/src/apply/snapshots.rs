@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    ClusterVersion, CollectionId, Error, GlobalShardId, RestoreId, Result, ShardId, SnapshotId,
-    SnapshotScope, VectorName,
+    ClusterVersion, CollectionId, Error, GlobalShardId, NodeId, RestoreId, Result, ShardId,
+    SnapshotId, SnapshotScope, VectorName,
 };
 
 use super::{
@@ -14,10 +14,9 @@ use super::{
 };
 use crate::{
     CodebookInfo, FileLocation, FinishedRestore, Restore, ShardMap, Snapshot, SnapshotCommand,
-    SnapshotContents, plan_metadata_addition,
+    SnapshotContents, plan_metadata_addition, snapshot_quota::MAX_SNAPSHOT_COUNT,
 };
 
-const MAX_SNAPSHOT_COUNT: usize = 4096;
 const MAX_FINISHED_RESTORE_COUNT: usize = 256;
 
 pub fn apply_snapshot_command(map: &mut ShardMap, command: &SnapshotCommand) -> Result<()> {
@@ -25,21 +24,25 @@ pub fn apply_snapshot_command(map: &mut ShardMap, command: &SnapshotCommand) -> 
         SnapshotCommand::BeginSnapshot {
             name,
             owner_node_id,
+        } => begin_snapshot(map, name, owner_node_id, None)?,
+        SnapshotCommand::BeginCollectionSnapshot {
+            name,
+            owner_node_id,
+            collection_name,
         } => {
-            if map.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            if map.cluster_version < ClusterVersion::V5 {
                 return Err(Error::InvalidInput(format!(
-                    "The cluster is at its limit of {MAX_SNAPSHOT_COUNT} snapshots"
+                    "A snapshot quota needs cluster version {}, but the cluster has version {}",
+                    ClusterVersion::V5,
+                    map.cluster_version
                 )));
             }
-            let snapshot = Snapshot {
-                name,
-                owner_node_id,
-                publication: None,
-            };
-            map.snapshots.insert(map.version, Arc::new(snapshot));
+            map.check_snapshot_count(&collection_name)?;
+            begin_snapshot(map, name, owner_node_id, Some(collection_name))?;
         }
         SnapshotCommand::PublishSnapshot { id, publication } => {
-            Arc::make_mut(require_snapshot(map, id)?).publication = Some(publication);
+            let snapshot = Arc::make_mut(require_snapshot(map, id)?);
+            (snapshot.publication, snapshot.pending_collection_name) = (Some(publication), None);
         }
         SnapshotCommand::DeleteSnapshot { id, is_published } => {
             if require_snapshot(map, id)?.publication.is_some() != is_published {
@@ -92,6 +95,14 @@ pub fn apply_snapshot_command(map: &mut ShardMap, command: &SnapshotCommand) -> 
             codebooks,
         } => {
             let collection_id = complete_restore(map, id, codebooks)?;
+            let current_schema = &map.require_collection(collection_id)?.config.payload_schema;
+            let preserves_matches = (payload_schema.iter()).all(|(key, schema)| {
+                current_schema.contains_key(key) || !schema.field_type.changes_matches()
+            });
+            let restore = &mut map.finished_restores[&id];
+            restore.preserves_matches = preserves_matches
+                && restore.scope.shard_id.is_some()
+                && map.cluster_version >= ClusterVersion::V5;
             for (key, schema) in &payload_schema {
                 add_payload_index(map, collection_id, key, schema)?;
             }
@@ -120,6 +131,27 @@ pub fn abort_restores(
     {
         finish_restore(map, restore.id, Err(error.clone()))?;
     }
+    Ok(())
+}
+
+fn begin_snapshot(
+    map: &mut ShardMap,
+    name: String,
+    owner_node_id: NodeId,
+    pending_collection_name: Option<String>,
+) -> Result<()> {
+    if map.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+        return Err(Error::InvalidInput(format!(
+            "The cluster is at its limit of {MAX_SNAPSHOT_COUNT} snapshots"
+        )));
+    }
+    let snapshot = Snapshot {
+        name,
+        owner_node_id,
+        publication: None,
+        pending_collection_name,
+    };
+    map.snapshots.insert(map.version, Arc::new(snapshot));
     Ok(())
 }
 
@@ -210,8 +242,14 @@ fn finish_restore(map: &mut ShardMap, id: RestoreId, outcome: Result<()>) -> Res
         map.finished_restores = map.finished_restores.without_min().1;
     }
     let scope = restore.scope.clone();
-    map.finished_restores
-        .insert(id, FinishedRestore { scope, outcome });
+    map.finished_restores.insert(
+        id,
+        FinishedRestore {
+            scope,
+            outcome,
+            preserves_matches: false,
+        },
+    );
     Ok(restore)
 }
 

@@ -12,8 +12,8 @@ use liveshard_model::{
 };
 
 use crate::{
-    CodebookInfo, Collection, JoinToken, Node, NodeLocation, NodeState, Replica, Restore, Shard,
-    Snapshot, SnapshotContents, SnapshotPublication, Transfer,
+    CodebookInfo, Collection, FinishedRestore, JoinToken, Node, NodeLocation, NodeState, Replica,
+    Restore, Shard, Snapshot, SnapshotContents, SnapshotPublication, Transfer,
 };
 
 define_format!(Node {
@@ -67,7 +67,19 @@ define_format!(Snapshot {
         owner_node_id: NodeId,
         publication: Option<SnapshotPublication>,
     }
-    tagged {}
+    tagged {
+        pending_collection_name: Option<String>,
+    }
+});
+
+define_format!(FinishedRestore {
+    positional {
+        scope: SnapshotScope,
+        outcome: liveshard_model::Result<()>,
+    }
+    tagged {
+        preserves_matches: bool,
+    }
 });
 
 define_format!(Restore {

@@ -219,6 +219,7 @@ pub fn create_map(cluster_version: ClusterVersion) -> ShardMap {
         name: "snapshot".into(),
         owner_node_id: NODE_ID,
         publication: Some(create_publication()),
+        pending_collection_name: None,
     };
     map.snapshots = OrdMap::unit(VERSION, snapshot.into());
     let restore = Restore {
@@ -232,6 +233,7 @@ pub fn create_map(cluster_version: ClusterVersion) -> ShardMap {
     let restores = [Ok(()), Err(Error::NotFound("error".into()))].map(|outcome| FinishedRestore {
         scope: create_scope(),
         outcome,
+        preserves_matches: false,
     });
     map.finished_restores = (1..).map(MapVersion).zip(restores).collect();
     map.throttle_bytes_per_second = NonZeroU64::new(21);

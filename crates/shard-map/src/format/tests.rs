@@ -77,6 +77,31 @@ fn commands_have_their_golden_bytes() {
 }
 
 #[test]
+fn snapshot_records_of_cluster_version_5_have_their_golden_bytes() {
+    let (name, owner_node_id) = ("a".to_owned(), NodeId(1));
+    let command = Command::from(SnapshotCommand::BeginCollectionSnapshot {
+        name: name.clone(),
+        owner_node_id,
+        collection_name: "b".into(),
+    });
+    let snapshot = Snapshot {
+        name,
+        owner_node_id,
+        publication: None,
+        pending_collection_name: Some("b".into()),
+    };
+    let restore = FinishedRestore {
+        scope: SnapshotScope::from_collection("b"),
+        outcome: Ok(()),
+        preserves_matches: true,
+    };
+    assert_golden_bytes(
+        "v5_snapshot_records",
+        (command, Tagged((snapshot, restore))),
+    );
+}
+
+#[test]
 fn vector_commands_and_their_result_have_their_golden_bytes() {
     let map = create_map(ClusterVersion::V4);
     let collection = map.collections.values().next().unwrap().clone();

@@ -87,3 +87,63 @@ fn catalog_size_is_limited_and_nodes_still_join() {
     let join = fixture.create_join(create_location(1, 0));
     run_guarded(&mut fixture, Command::JoinNode(join));
 }
+
+/// The index of the snapshot has `byte_count` bytes.
+fn try_create_snapshot(
+    fixture: &mut Fixture,
+    collection_name: &str,
+    byte_count: usize,
+) -> Result<()> {
+    let id = fixture.try_command(create_begin_command(collection_name))?;
+    let publication = SnapshotPublication {
+        scope: SnapshotScope::from_collection(collection_name),
+        info: SnapshotInfo {
+            name: id.to_string(),
+            creation_time: Default::default(),
+            size_bytes: 0,
+            checksum: String::new(),
+        },
+        contents: SnapshotContents {
+            index: vec![0; byte_count].into(),
+            location: FileLocation::Snapshot {
+                id,
+                holder_ids: Default::default(),
+            },
+        },
+    };
+    let command = Command::from(SnapshotCommand::PublishSnapshot { id, publication });
+    (fixture.try_command(command.with_guard(WorkingReplicas::default()))).map(drop)
+}
+
+fn create_begin_command(collection_name: &str) -> Command {
+    Command::from(SnapshotCommand::BeginCollectionSnapshot {
+        name: "snapshot".into(),
+        owner_node_id: NodeId(1),
+        collection_name: collection_name.into(),
+    })
+}
+
+#[test]
+fn unfinished_snapshots_of_any_collections_leave_room_for_backups() {
+    let mut fixture = Fixture::new(1, 1);
+    let counts = ["a", "b", "c", "d", "e", "f", "g", "h"].map(|name| {
+        (std::iter::from_fn(|| fixture.try_command(create_begin_command(name)).ok())).count()
+    });
+    assert_eq!(counts, [2880, 720, 180, 45, 12, 3, 0, 0]);
+    let (name, owner_node_id) = ("backup".into(), NodeId(1));
+    fixture.run_command(
+        SnapshotCommand::BeginSnapshot {
+            name,
+            owner_node_id,
+        }
+        .into(),
+    );
+}
+
+#[test]
+fn large_snapshots_of_one_collection_leave_room_in_the_catalog() {
+    let mut fixture = Fixture::new(1, 1);
+    let results = std::iter::repeat_with(|| try_create_snapshot(&mut fixture, "sandbox", 4 << 20));
+    assert_eq!(results.take_while(Result::is_ok).count(), 11);
+    try_create_snapshot(&mut fixture, "products", 8 << 20).unwrap();
+}

@@ -303,3 +303,38 @@ fn own_backup_conflicts_with_a_later_index_unless_one_shard_is_restored() {
         }
     });
 }
+
+#[test]
+fn shard_restore_awaits_another_shard_only_for_an_index_that_changes_matches() {
+    for (field_type, is_awaited) in [(FieldType::Integer, false), (FieldType::Uuid, true)] {
+        run_simulation(13, async |simulation| {
+            let fixture = Fixture::start(&simulation, 3, 20).await;
+            Workload::create_collection(&fixture.cluster, TARGET, SHARD_COUNT, 1).await;
+            let shards = fixture.cluster.get_collection(TARGET).shards.clone();
+            let [host, lost_host] = [0, 1].map(|index| {
+                fixture
+                    .cluster
+                    .find_host(shards[index].replicas[0].node_id)
+                    .unwrap()
+            });
+            set_index(&host, SOURCE, field_type.clone()).await;
+            let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+            let failpoints = fixture.hold_failpoints("restore.decide");
+            let mut restore = std::pin::pin!(restore_shards(&host, &snapshot, Some(0)));
+            tokio::select! {
+                result = &mut restore => panic!("{result:?}"),
+                () = wait_for_hit(&failpoints) => {}
+            }
+            lost_host.machine.kill_process();
+            drop(failpoints);
+            let result =
+                tokio::time::timeout(std::time::Duration::from_secs(60), &mut restore).await;
+            assert_eq!(result.is_err(), is_awaited, "{result:?}");
+            lost_host.restart_process();
+            match result {
+                Ok(result) => result.unwrap(),
+                Err(_) => restore.await.unwrap(),
+            }
+        });
+    }
+}
