@@ -13,10 +13,15 @@ use futures::{TryStreamExt, stream::BoxStream};
 use liveshard_model::{Error, MAX_CLOCK_LEAD, Result, ShardSchema, format_unix_time};
 use liveshard_replica::{Replay, Replayer};
 use liveshard_replication::{CommandFilter, LoggedCommand};
-use liveshard_runtime::{Runtime, SpacePurpose};
+use liveshard_runtime::{Backoff, Runtime, SpacePurpose, SpaceReservation};
 use liveshard_storage::{
     Checkpoint, FileDescriptor, MANIFEST_FILE_NAME, Manifest, ReplicaStore, StorageContext,
 };
+use tokio::time::timeout;
+
+/// Outlasts the start delay of a compaction, and the rewrite of one record file.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(30);
+const SPACE_BACKOFF: Backoff = Backoff::for_background().with_timeout(SPACE_TIMEOUT);
 
 /// The commands that follow one shard of a backup.
 pub struct ArchivedLog {
@@ -137,8 +142,7 @@ async fn apply_segments(
         runtime.pass_failpoint("restore.replay_segment").await;
         // A write waits for disk space without a timeout, and takes the memory that it needs.
         let byte_count = commands.iter().map(|logged| logged.command.len() as u64);
-        let _space =
-            (runtime.reserve_space("replay", SpacePurpose::Import, byte_count.sum())).await?;
+        let _space = reserve_replay_space(runtime, replayer, byte_count.sum()).await?;
         if runtime.get_memory_account().is_full() {
             return Err(Error::OutOfRange(
                 "the replayed points have reached their limit of the memory. Delete points, or add memory or peers".into(),
@@ -160,6 +164,31 @@ async fn apply_segments(
         }
     }
     Ok(None)
+}
+
+/// A replay overwrites points faster than compactions free their files. So it waits while the space grows.
+async fn reserve_replay_space(
+    runtime: &Runtime,
+    replayer: &mut Replayer,
+    byte_count: u64,
+) -> Result<SpaceReservation> {
+    let (mut backoff, mut max_available_bytes) = (SPACE_BACKOFF, 0);
+    loop {
+        let error = match (runtime.reserve_space("replay", SpacePurpose::Import, byte_count)).await
+        {
+            Err(error @ Error::DiskFull(_)) if !backoff.is_expired() => error,
+            result => return result,
+        };
+        let available_bytes =
+            (runtime.get_space_budget()).get_available_bytes(SpacePurpose::Replacement);
+        if available_bytes > max_available_bytes {
+            max_available_bytes = available_bytes;
+            backoff.record_success();
+        }
+        // It flushes the buffers, and releases the files that compactions have replaced.
+        (timeout(SPACE_TIMEOUT, replayer.write_checkpoint()).await).map_err(|_| error)??;
+        backoff.wait_for_retry().await;
+    }
 }
 
 async fn move_files(
