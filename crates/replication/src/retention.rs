@@ -62,15 +62,20 @@ impl Replication {
         }
     }
 
-    /// Keeps the groups that cannot apply, and so cannot purge, from pinning the files of the WAL.
+    /// Keeps the groups that cannot apply or archive, and so cannot purge, from pinning the files of the WAL.
     pub(crate) async fn relocate_unapplied_entries(self) {
         let wal = &self.0.context.wal;
         loop {
             tokio::time::sleep(AUDIT_INTERVAL).await;
             let mut pinning_indexes = wal.get_pinning_groups();
             pinning_indexes.retain(|&replica_id, index| {
-                (self.find_group(replica_id))
-                    .is_none_or(|group| group.get_status().is_stopped || !group.has_applied(*index))
+                self.find_group(replica_id).is_none_or(|group| {
+                    let archived_index = group.0.driver.lock().retention.archived_index;
+                    group.get_status().is_stopped
+                        || !group.has_applied(*index)
+                        || archived_index
+                            .is_some_and(|archive| group.has_small_archive_backlog(archive))
+                })
             });
             let replica_ids = BTreeSet::from_iter(pinning_indexes.into_keys());
             // The WAL has reported an unreadable entry itself.
@@ -121,6 +126,15 @@ impl Group {
         self.purge_log(0);
     }
 
+    /// Whether the archive has stalled, and lacks so few entries that they are relocated. The writes of
+    /// other groups then cause no gap in it.
+    fn has_small_archive_backlog(&self, (archived_index, time): (u64, Instant)) -> bool {
+        let (wal, options) = (&self.0.context.wal, &self.0.context.options);
+        time.elapsed() >= ARCHIVE_TIMEOUT
+            && wal.get_retained_bytes(self.0.member.replica_id, archived_index)
+                <= wal.compute_relocation_quota(options.transfer_retention_bytes)
+    }
+
     /// Purges the checkpointed entries that every member has, those beyond the retention limit, and
     /// those through `pinning_index`, which keep the WAL from reclaiming its oldest files. Entries that
     /// an archive lacks stay until the WAL exceeds its budget.
@@ -160,8 +174,11 @@ impl Group {
                     <= limit_bytes
             });
             let index = match driver.retention.archived_index {
-                Some((archived_index, time))
-                    if has_full_disk && time.elapsed() < ARCHIVE_TIMEOUT =>
+                Some(archive @ (archived_index, time))
+                    if match has_full_disk {
+                        true => time.elapsed() < ARCHIVE_TIMEOUT,
+                        false => self.has_small_archive_backlog(archive),
+                    } =>
                 {
                     index.min(archived_index)
                 }

@@ -16,7 +16,7 @@ use crate::{
     reader::ReadPlan,
     recovery::recover_log,
     salvage::prepare_salvage,
-    state::Shared,
+    state::{Shared, State},
     summary::run_summary_loop,
     writer::Writer,
 };
@@ -261,11 +261,22 @@ impl Wal {
     /// budget that [`Self::set_spare_bytes`] has set.
     pub fn find_index_over_budget(&self, replica_id: ReplicaId, max_bytes: u64) -> Option<u64> {
         let state = self.shared.state.lock();
-        let budget_bytes = max_bytes
-            .min(state.retention_budget_bytes.unwrap_or(u64::MAX))
-            .max(self.shared.options.target_total_bytes);
+        let budget_bytes = self.compute_retention_budget(&state, max_bytes);
         (state.groups.get(&replica_id)?)
             .find_last_index_before(state.find_first_file_within(budget_bytes))
+    }
+
+    /// Returns the bytes that each group can retain beyond the budget of [`Self::find_index_over_budget`], if
+    /// [`Self::relocate_entries`] moves them out of the old files.
+    pub fn compute_relocation_quota(&self, max_bytes: u64) -> u64 {
+        let state = self.shared.state.lock();
+        self.compute_retention_budget(&state, max_bytes) / 4 / state.groups.len().max(1) as u64
+    }
+
+    fn compute_retention_budget(&self, state: &State, max_bytes: u64) -> u64 {
+        max_bytes
+            .min(state.retention_budget_bytes.unwrap_or(u64::MAX))
+            .max(self.shared.options.target_total_bytes)
     }
 
     /// Whether a file holds no retained entry, but has not been released yet.

@@ -401,6 +401,50 @@ fn clock_that_was_far_ahead_hides_no_later_write() {
 }
 
 #[test]
+fn writes_of_another_collection_cause_no_gap_during_an_outage() {
+    for (seed, has_schedule) in [(4, false), (5, true)] {
+        run_simulation(seed, async |simulation| {
+            const BUDGET_BYTES: u64 = 256 << 10;
+            let fixture = start_scheduled(&simulation, 3).await;
+            Workload::create_collection(&fixture.cluster, "busy", 1, 3).await;
+            for host in fixture.cluster.list_hosts() {
+                host.update_options(|options| {
+                    options.wal.target_total_bytes = BUDGET_BYTES;
+                    options.replication.transfer_retention_bytes = BUDGET_BYTES;
+                });
+            }
+            let (stores, host) = (
+                fixture.connect_all_hosts().await,
+                fixture.cluster.get_host(0),
+            );
+            if has_schedule {
+                let request = host.run_request(async |node| {
+                    node.set_backup_schedule("busy", Some(DAILY_POLICY)).await
+                });
+                request.await.unwrap();
+            }
+            (stores.iter()).for_each(|store| store.set_fault(Fault::RefusedWrite, ""));
+            let state = fixture.write_and_save(0..10, Write::Upsert(1)).await;
+            sleep(Duration::from_secs(15)).await;
+            let disk = host.machine.get_disk();
+            for _ in 0..600 {
+                upsert_points(&host, "busy", 0..40).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+                let files = disk.list_files("wal").into_iter();
+                let wal_bytes: usize =
+                    (files.map(|path| disk.get_file_content(path).unwrap().len())).sum();
+                assert!(
+                    wal_bytes < 4 * BUDGET_BYTES as usize,
+                    "the WAL has {wal_bytes} bytes"
+                );
+            }
+            stores.iter().for_each(|store| store.clear_fault());
+            fixture.check_restore(&state).await;
+        });
+    }
+}
+
+#[test]
 fn replay_survives_the_crash_of_its_founders() {
     for (seed, failpoint) in (1..).zip(["restore.replay_segment", "transfer.commit"]) {
         run_simulation(seed, async |simulation| {
