@@ -32,7 +32,21 @@ it is 30 s later than its sibling's `resume`. For the same reason, a node expire
 | A restore with a running collection | The path to its cursors. It lists only the chains after the last backup. |
 | Any other restore | Refused from the fork of two histories that have overlapped by over 1 s, unless it names a backup. It lists the whole archive, because a later backup hides the fork before it. |
 | Which backup identifies a history | Each cluster takes one when it finds such a fork after its current backup. |
-| The expiry | Suspended until 7 days, or the retention, after the other history's last segment. Deleting only one's own backups was rejected: a backup on an ended chain has no owner that the store can show. |
+| The expiry | Suspended until 7 days, or the retention, after the other history's last segment. Meanwhile a cluster expires only its own history. |
+
+### The expiry beside a running copy
+
+At first nothing expired, so the store grew for as long as the copy ran. A new archive id for the history that has started later was considered again, and rejected by reasoning. Once the original
+has expired the fork, only the copy's archive covers some times, and a restore in the original would return the copy's data. Marking that archive as foreign fails the other way, if the copy is the survivor.
+
+A cluster now deletes an expired backup if it leads to its cursors, no other history continues it, and the next one has the same chains. It then deletes the segments between the two.
+A backup on an ended chain has no owner that the store can show, so it stays. The forks are known only from the store, so three things stay as evidence:
+
+| Kept | Without it |
+| --- | --- |
+| The backups and logs through the first time at which both histories ran | The fork looks like a return to old disks, and a restore to an expired time gets the other history. |
+| The backup that overlaps the end of the other history | The fork looks old, so a stopped cluster loses its backups under the other's retention. |
+| The successor of each deleted backup's anchor | The anchor becomes a leaf, which counts as a part of a sibling's history. |
 
 ## Verification
 
@@ -41,7 +55,8 @@ The random runs have neither wrong clocks nor copies of a cluster.
 
 ## What remains
 
-- Two histories share one archive, which grows until the copy stops using the store.
+- Two histories share one archive, so the store alone needs `--source-backup`. Nothing shows which of them is meant.
+- The archive grows for 7 days after one of them has ended.
 - If the original is lost before it has found the fork, no backup identifies its history, and its times after the fork are refused.
 - A copy that runs alone for a minute, before the original has archived anything later, expires backups under its own retention.
 - A lost history of one segment per shard makes no gap. The writes that a restore then lacks are those of its last 8 s.

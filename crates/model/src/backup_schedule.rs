@@ -120,8 +120,8 @@ impl ScheduleOverview {
                 self.interval_seconds
             ),
             _ => format!(
-                "expires no backup, because a copy of this cluster, or the cluster before its return to old \
-                 disks, wrote its log archive until {}. Give a copy another backup store",
+                "expires no backup that another history may need. A copy of this cluster, or the cluster \
+                 before its return to old disks, wrote its log archive until {}. Give a copy another backup store",
                 self.fork_time.as_ref()?
             ),
         };

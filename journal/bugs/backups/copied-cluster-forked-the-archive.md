@@ -7,8 +7,8 @@ copy's writes. With a shorter retention, the copy deleted the original's backups
 the archive for its own.
 
 **Fix.** See [the histories of an archive](../../decisions/archive-histories.md). A running cluster follows the path to its cursors, the
-store alone refuses, and no backup expires beside a recent fork.
+store alone refuses, and beside a recent fork each cluster expires only what it alone continues.
 
-**Cost.** The store grows while a copy uses it, and for 7 days afterwards.
+**Cost.** The store keeps the backups from around the copy, and grows for 7 days after one history has ended.
 
-**Tests.** `copy_of_a_cluster_neither_changes_nor_expires_the_history_of_the_original` and `cursor_selects_one_of_two_concurrent_histories`.
+**Tests.** `copy_of_a_cluster_neither_changes_nor_expires_the_history_of_the_original`, `cluster_and_its_copy_each_expire_their_own_history` and `cursor_selects_one_of_two_concurrent_histories`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use liveshard_model::{ArchiveId, ChainId, ChildChains, ClusterId, Result, SegmentId};
 use serde::{Deserialize, Serialize};
 
-use crate::{BackupStore, Damage};
+use crate::{BackupStore, Damage, Repository};
 
 /// It is stored by name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,15 @@ pub struct ArchiveBase {
     pub time: Duration,
     /// Indexed by `ShardId`.
     pub links: Vec<ChainLink>,
+}
+
+impl ArchiveBase {
+    /// Whether no split or gap has replaced a chain between the two backups.
+    pub fn has_same_chains(&self, other: &Self) -> bool {
+        let [chain_ids, other_ids] =
+            [self, other].map(|base| base.links.iter().map(|link| link.chain_id));
+        chain_ids.eq(other_ids)
+    }
 }
 
 /// It is stored by name.
@@ -80,5 +89,31 @@ impl BackupStore {
         let links = members.flat_map(|backup| &backup.base.links);
         let time = links.map(|link| link.start_time).min();
         (self.expire_segments(archive_id, time.unwrap_or(Duration::MAX))).await
+    }
+}
+
+impl Repository {
+    /// Deletes the segments between a deleted backup and the next one of its history, which has the same chains.
+    ///
+    /// The anchor of `base` keeps its successor. A leaf would count as a part of a sibling's history.
+    pub async fn delete_segments_between(
+        &self,
+        base: &ArchiveBase,
+        next_base: &ArchiveBase,
+    ) -> Result<()> {
+        for (&link, next_link) in base.links.iter().zip(&next_base.links) {
+            let chain = self.list_chain(base.archive_id, link, None).await?;
+            let keys = (chain.trace_path(link, next_link.start_id)).unwrap_or_default();
+            drop(chain);
+            let anchor_count =
+                (keys.iter().position(|key| key.id == link.anchor_id)).map_or(0, |index| index + 1);
+            let paths = (keys.into_iter().skip(anchor_count + 1))
+                .filter(|key| key.end_time < next_link.start_time)
+                .map(|key| key.to_path());
+            self.require_store()?
+                .delete_objects(paths.collect())
+                .await?;
+        }
+        Ok(())
     }
 }

@@ -59,13 +59,25 @@ pub struct Coverage {
 pub struct Forks {
     /// From this time on, the store alone cannot tell which history is meant, because two have run at once.
     pub ambiguous_time: Option<Duration>,
+    /// The earliest time at which the store shows two running histories.
+    pub overlap_time: Option<Duration>,
     /// The latest time that a second history has reached.
     pub end_time: Option<Duration>,
 }
 
 impl Forks {
-    fn record_ambiguity(&mut self, time: Duration) {
-        self.ambiguous_time = Some(self.ambiguous_time.unwrap_or(time).min(time));
+    /// Records a history that has left another at `fork_time`, and runs beside it from `start_time`.
+    fn record_ambiguity(&mut self, fork_time: Duration, start_time: Duration) {
+        let overlap_time = start_time + MAX_OVERLAP;
+        self.ambiguous_time = Some(self.ambiguous_time.unwrap_or(fork_time).min(fork_time));
+        self.overlap_time = Some(self.overlap_time.unwrap_or(overlap_time).min(overlap_time));
+    }
+
+    /// Whether the store still shows `overlap_time` and `end_time` without the backups and logs of one
+    /// history from `first_time` until `last_time`.
+    pub fn is_range_redundant(&self, first_time: Duration, last_time: Duration) -> bool {
+        self.overlap_time.is_some_and(|time| time < first_time)
+            && self.end_time > Some(last_time + MAX_OVERLAP)
     }
 
     /// `coverages` are sorted by time. Those that end after `max_time` were dated by a wrong clock.
@@ -81,7 +93,7 @@ impl Forks {
                 && let Some(digest) = compute_digest(&coverage.shards, time)
                 && compute_digest(&earlier.shards, time).is_some_and(|other| other != digest)
             {
-                forks.record_ambiguity(coverage.time);
+                forks.record_ambiguity(coverage.time, coverage.time);
                 forks.end_time = forks.end_time.max(Some(end_time.min(earlier_end_time)));
             }
             if longest.is_none_or(|(_, longest_end_time)| end_time >= longest_end_time) {
@@ -100,6 +112,11 @@ impl Coverage {
     /// Whether the store has every segment from the backup through this cluster's cursors.
     pub fn is_current(&self) -> bool {
         (self.shards.iter()).all(|shard| !shard.current_claims.is_empty())
+    }
+
+    /// Whether a second history continues the backup.
+    pub fn has_fork(&self) -> bool {
+        (Forks::from_coverages(std::slice::from_ref(self), Duration::MAX).end_time).is_some()
     }
 
     pub fn find_end_time(&self) -> Option<Duration> {
@@ -212,7 +229,10 @@ impl ShardCoverage {
             let end_time = (windows.last()).map_or(span.window.end_time, |last| last.end_time);
             if let Some(latest_time) = latest_time {
                 if latest_time > span.window.start_time + MAX_OVERLAP {
-                    forks.record_ambiguity(span.fork_time.unwrap_or_default());
+                    forks.record_ambiguity(
+                        span.fork_time.unwrap_or_default(),
+                        span.window.start_time,
+                    );
                 }
                 forks.end_time = forks.end_time.max(Some(latest_time.min(end_time)));
             }

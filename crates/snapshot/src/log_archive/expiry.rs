@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use liveshard_backup::{Coverage, Damage, Forks, ScheduledBackup};
 use liveshard_model::{ArchiveId, BackupPolicy, CollectionId, MAX_CLOCK_LEAD, Result};
 use liveshard_shard_map::{FileLocation, ShardMap};
@@ -10,7 +11,7 @@ use crate::SnapshotCoordinator;
 
 /// By then, the store shows whether this node belongs to a copy of a running cluster.
 const MIN_UPTIME: Duration = Duration::from_secs(60);
-/// Nothing expires for this time, or for the retention period, after another history has written the archive.
+/// What another history may need stays for this time, or for the retention period, after its last segment.
 const MIN_FORK_RETENTION: Duration = Duration::from_hours(7 * 24);
 /// By how much the time between two backups can exceed two intervals, unless a clock has jumped.
 const MAX_BACKUP_DELAY: Duration = Duration::from_hours(1);
@@ -37,35 +38,66 @@ pub(super) fn find_recent_fork_time(
 }
 
 impl ArchiveBackups<'_> {
-    /// Returns the time of the last intact backup from before the retention period.
-    ///
-    /// The period counts only the times that can be restored. A jump of the clock is a gap, or else an
-    /// implausible time between two backups, so it expires nothing.
-    fn find_first_retained_time(&self, policy: BackupPolicy, now: Duration) -> Option<Duration> {
-        let (mut age, mut next_time) = (Duration::ZERO, now);
-        let backups = self.complete_backups.iter().zip(self.coverages);
-        for (backup, coverage) in backups.take(self.current_index + 1).rev() {
-            let end_time = coverage.find_end_time().unwrap_or_default().min(next_time);
-            age += match end_time.saturating_sub(backup.base.time) {
-                duration if duration > 2 * policy.interval + MAX_BACKUP_DELAY => policy.interval,
-                duration => duration,
-            };
-            if age >= policy.retention && backup.damage == Damage::None {
-                return Some(backup.base.time);
-            }
-            next_time = backup.base.time;
-        }
-        None
+    /// Returns the complete backups through the current one, each with its coverage.
+    fn iterate_backups(&self) -> impl DoubleEndedIterator<Item = (&ScheduledBackup, &Coverage)> {
+        (self.complete_backups.iter().zip(self.coverages)).take(self.current_index + 1)
     }
 
     fn is_expired(&self, backup: &ScheduledBackup, policy: BackupPolicy, now: Duration) -> bool {
         // An incomplete backup that precedes a complete one has lost its coordinator.
         let min_time = match backup.is_complete {
-            true => self.find_first_retained_time(policy, now),
+            true => find_first_retained_time(self.iterate_backups(), policy, now),
             false => Some(self.complete_backups[self.current_index].base.time),
         };
         Some(backup.base.time) < min_time
             && find_recent_fork_time(self.coverages, policy, now).is_none()
+    }
+
+    /// Beside another history, deletes the expired backups and logs that only this cluster continues.
+    async fn expire_own_history(
+        &self,
+        snapshots: &SnapshotCoordinator,
+        collection_id: CollectionId,
+        now: Duration,
+        deleted_names: &mut Vec<String>,
+    ) -> Result<()> {
+        let forks = Forks::from_coverages(self.coverages, now + MAX_CLOCK_LEAD);
+        let backups = Vec::from_iter(
+            self.iterate_backups()
+                .filter(|(_, coverage)| coverage.is_current()),
+        );
+        for (&(backup, coverage), &(next_backup, _)) in backups.iter().tuple_windows() {
+            let (base, next_base) = (&backup.base, &next_backup.base);
+            if coverage.has_fork()
+                || !base.has_same_chains(next_base)
+                || !forks.is_range_redundant(base.time, next_base.time)
+                || deleted_names.contains(&backup.name)
+            {
+                continue;
+            }
+            let map = snapshots.cluster.read_linearizable_map().await?;
+            let min_time = (self.find_policy(&map, collection_id))
+                .and_then(|policy| find_first_retained_time(backups.iter().copied(), policy, now));
+            // A restore from an earlier backup can need these logs too.
+            let is_read = (backups
+                .iter()
+                .take_while(|(other, _)| other.base.time <= base.time))
+            .any(|(other, _)| is_being_restored(&map, &other.name));
+            if Some(base.time) >= min_time || is_read {
+                break;
+            }
+            delete_expired_backup(snapshots, backup, deleted_names).await?;
+            (snapshots
+                .repository
+                .delete_segments_between(base, next_base))
+            .await?;
+        }
+        Ok(())
+    }
+
+    fn find_policy(&self, map: &ShardMap, collection_id: CollectionId) -> Option<BackupPolicy> {
+        let schedule = map.find_backup_schedule(collection_id)?;
+        (schedule.archive_id == self.archive_id).then_some(schedule.policy)
     }
 
     /// Adds the name of each deleted backup to `deleted_names`.
@@ -84,25 +116,59 @@ impl ArchiveBackups<'_> {
             for backup in backups {
                 // The retention may have been raised during the backup, or during the previous deletion.
                 let map = snapshots.cluster.read_linearizable_map().await?;
-                let schedule = (map.find_backup_schedule(collection_id))
-                    .filter(|schedule| schedule.archive_id == self.archive_id);
-                if !schedule.is_some_and(|schedule| {
-                    self.is_expired(backup, schedule.policy, time.unix_time)
-                }) {
+                let policy = self.find_policy(&map, collection_id);
+                if !policy.is_some_and(|policy| self.is_expired(backup, policy, time.unix_time)) {
                     break;
                 }
                 if !is_being_restored(&map, &backup.name) {
-                    deleted_names.push(backup.name.clone());
-                    store.delete_backup(&backup.name).await?;
-                    tracing::info!(name = backup.name, "deleted an expired backup");
+                    delete_expired_backup(snapshots, backup, deleted_names).await?;
                 }
             }
         }
-        match deleted_names.is_empty() {
-            true => Ok(()),
-            false => store.expire_archive(self.archive_id).await,
+        if !deleted_names.is_empty() {
+            store.expire_archive(self.archive_id).await?;
         }
+        (self.expire_own_history(snapshots, collection_id, time.unix_time, deleted_names)).await
     }
+}
+
+/// Returns the time of the last intact one of `backups` from before the retention period.
+///
+/// The period counts only the times that can be restored. A jump of the clock is a gap, or else an
+/// implausible time between two backups, so it expires nothing.
+fn find_first_retained_time<'a>(
+    backups: impl DoubleEndedIterator<Item = (&'a ScheduledBackup, &'a Coverage)>,
+    policy: BackupPolicy,
+    now: Duration,
+) -> Option<Duration> {
+    let (mut age, mut next_time) = (Duration::ZERO, now);
+    for (backup, coverage) in backups.rev() {
+        let end_time = coverage.find_end_time().unwrap_or_default().min(next_time);
+        age += match end_time.saturating_sub(backup.base.time) {
+            duration if duration > 2 * policy.interval + MAX_BACKUP_DELAY => policy.interval,
+            duration => duration,
+        };
+        if age >= policy.retention && backup.damage == Damage::None {
+            return Some(backup.base.time);
+        }
+        next_time = backup.base.time;
+    }
+    None
+}
+
+async fn delete_expired_backup(
+    snapshots: &SnapshotCoordinator,
+    backup: &ScheduledBackup,
+    deleted_names: &mut Vec<String>,
+) -> Result<()> {
+    deleted_names.push(backup.name.clone());
+    (snapshots
+        .repository
+        .require_store()?
+        .delete_backup(&backup.name))
+    .await?;
+    tracing::info!(name = backup.name, "deleted an expired backup");
+    Ok(())
 }
 
 fn is_being_restored(map: &ShardMap, backup_name: &str) -> bool {

@@ -259,7 +259,7 @@ impl Scheduler {
         if fork_time.is_some() {
             tracing::warn!(
                 collection_name = collection.name,
-                "no backup expires, because another history of this cluster has written its log archive"
+                "some backups do not expire, because another history of this cluster has written its log archive"
             );
         }
         let has_fork_time = self.snapshots.runtime.get_cluster_version() >= ClusterVersion::V5;

@@ -6,7 +6,7 @@ use liveshard_fault_tests::*;
 use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_node::Node;
-use liveshard_simulator::{run_simulation, wait_until};
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use tokio::time::sleep;
 
 use crate::{backups::list_backups, faulty_store::Fault, fixture::*, time_restores::*};
@@ -35,6 +35,92 @@ async fn assert_target(host: &Host, expected_records: &[Record]) {
     delete_collection(host, TARGET).await;
 }
 
+/// Takes an image of the only host, and starts an isolated copy from it after `delay`.
+async fn start_copy(simulation: &Simulation, fixture: &Fixture, delay: Duration) -> Host {
+    let (original, copy) = (fixture.cluster.get_host(0), fixture.cluster.add_host());
+    simulation.get_network().isolate_nodes([&copy.machine]);
+    (copy.machine.get_disk()).restore_image(&original.machine.get_disk().save_image());
+    original.update_options(|original_options| {
+        copy.update_options(|options| {
+            options.backup = original_options.backup.clone();
+            options.cluster = original_options.cluster.clone();
+        })
+    });
+    sleep(delay).await;
+    copy.restart_process();
+    wait_until(RECOVERY_TIMEOUT, || copy.is_ready()).await;
+    copy
+}
+
+/// After the longest delay, the original has expired the segment of the fork.
+#[test]
+fn cluster_and_its_copy_each_expire_their_own_history() {
+    for (seed, delay_seconds, copy_retention) in [(1, 6, 40), (2, 50, 200), (3, 200, 200)] {
+        run_simulation(seed, async |simulation| {
+            let create_policy = |retention_seconds| BackupPolicy {
+                interval: Duration::from_secs(20),
+                retention: Duration::from_secs(retention_seconds),
+            };
+            let fixture = start_scheduled(&simulation, 1).await;
+            let (original, retentions) = (fixture.cluster.get_host(0), [100, copy_retention]);
+            set_schedule(&original, Some(create_policy(retentions[0])))
+                .await
+                .unwrap();
+            let copy = start_copy(&simulation, &fixture, Duration::from_secs(delay_seconds)).await;
+            set_schedule(&copy, Some(create_policy(retentions[1])))
+                .await
+                .unwrap();
+            let (hosts, mut states) = ([original, copy], Vec::new());
+            for key in 0..70 {
+                for (index, host) in hosts.iter().enumerate() {
+                    upsert_points(host, SOURCE, [2 * key + index as u64])
+                        .await
+                        .unwrap();
+                    let records = read_records(host, SOURCE).await;
+                    states.push((index, fixture.cluster.get_unix_time(), records));
+                }
+                sleep(Duration::from_secs(10)).await;
+            }
+            // 70 backups were taken, and the first of each history stay.
+            let backup_count = list_backups(&hosts[0]).await.len() as u64;
+            assert!(
+                backup_count <= (100 + copy_retention) / 20 + 14,
+                "{backup_count} backups"
+            );
+
+            // A dead cluster loses nothing, although the other one's retention passes.
+            hosts[0].machine.kill_process();
+            sleep(Duration::from_secs(2 * copy_retention)).await;
+            let overview = hosts[1].run_request(async |node| node.get_overview().await);
+            let fork_time = overview.await.unwrap().backup_schedules[0]
+                .fork_time
+                .clone();
+            assert!(
+                fork_time >= Some(format_unix_time(states[states.len() - 4].1)),
+                "{fork_time:?}"
+            );
+            hosts[0].restart_process();
+            wait_until(RECOVERY_TIMEOUT, || hosts[0].is_ready()).await;
+
+            let end_time = states.last().unwrap().1;
+            let mut refused_count = 0;
+            for (index, time, records) in states.iter().rev().step_by(7) {
+                match restore_to_time(&hosts[*index], Some(*time)).await {
+                    Ok(_) => assert_target(&hosts[*index], records).await,
+                    Err(error) => {
+                        assert!(*index == 1 || (end_time - *time).as_secs() > 60, "{error}");
+                        refused_count += 1;
+                    }
+                }
+            }
+            assert!(
+                refused_count >= 10,
+                "the logs of only {refused_count} states have expired"
+            );
+        });
+    }
+}
+
 #[test]
 fn copy_of_a_cluster_neither_changes_nor_expires_the_history_of_the_original() {
     for (seed, is_original_idle) in [(1, false), (2, true)] {
@@ -43,18 +129,7 @@ fn copy_of_a_cluster_neither_changes_nor_expires_the_history_of_the_original() {
             let original = fixture.cluster.get_host(0);
             let first_state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
             sleep(ARCHIVE_DELAY).await;
-            let copy = fixture.cluster.add_host();
-            simulation.get_network().isolate_nodes([&copy.machine]);
-            (copy.machine.get_disk()).restore_image(&original.machine.get_disk().save_image());
-            original.update_options(|original_options| {
-                copy.update_options(|options| {
-                    options.backup = original_options.backup.clone();
-                    options.cluster = original_options.cluster.clone();
-                })
-            });
-            sleep(ARCHIVE_DELAY).await;
-            copy.restart_process();
-            wait_until(RECOVERY_TIMEOUT, || copy.is_ready()).await;
+            let copy = start_copy(&simulation, &fixture, ARCHIVE_DELAY).await;
             upsert_points(&copy, SOURCE, 0..50).await.unwrap();
             let policy = BackupPolicy {
                 interval: Duration::from_secs(10),
