@@ -11,4 +11,8 @@ download permit again.
 
 **Test.** `read_of_a_hung_file_times_out`. The start is covered only by the script `hung_store_prevents_start`.
 
-**Cost.** Each hung request keeps a thread until the file system responds. A slower store than those limits now fails.
+**Threads.** Each hung request keeps a thread until the file system responds. A review found that 512 of them fill the pool that also converts large client requests, which
+one listing per minute does in nine hours. A request now keeps one of 128 permits until its thread returns. A separate pool was rejected: it would queue abandoned writes without a bound, and run them hours later.
+The test is `abandoned_reads_of_a_hung_file_leave_threads_for_other_work`.
+
+**Cost.** A slower store than those limits now fails. If 128 requests hang on a mount that has been replaced, the node needs a restart to use the store.

@@ -9,9 +9,11 @@ a valid store.
 **Fix.** That node probes the store first, and otherwise has up to three others run the pass. A holder's store error starts the backup again
 on other replicas if the coordinator reaches the store. A node uploads no segment to a store without backups while the schedule has one.
 
-**Cost.** One write and one listing per pass, and one listing per node and minute. A directory that is unmounted between two checks causes a
-gap.
+**Cost.** One write and one listing per pass, and one listing per node and minute.
 
-**Tests.** `one_node_without_the_store_stops_neither_backups_nor_the_archive`.
+A directory that was unmounted between two checks took up to a minute of segments, and the gap was found only by the next hourly pass. So a directory is now listed before each segment.
+If all nodes lack the mount when a backup is due, they cannot tell it from a new store, and continue there.
+
+**Tests.** `one_node_without_the_store_stops_neither_backups_nor_the_archive` and `directory_that_is_unmounted_between_two_segments_causes_no_gap`.
 
 A second independent, model-run test later showed the unmounted directory on real processes: `status` reported a window that the store lacked.

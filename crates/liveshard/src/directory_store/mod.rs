@@ -18,23 +18,20 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    StreamExt, TryFutureExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use liveshard_node::BackupStore;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    path::Path,
+    local::LocalFileSystem, path::Path,
 };
 use tokio::{runtime::Handle, task::spawn_blocking, time::timeout};
 
 use self::{
     directory::Directory,
-    timeouts::{
-        READ_TIMEOUT, UploadWithTimeout, WRITE_TIMEOUT, apply_timeout, create_error, run_blocking,
-        stream_range,
-    },
+    timeouts::{READ_TIMEOUT, ThreadPermits, UploadWithTimeout, WRITE_TIMEOUT, create_error},
 };
 
 /// After this time, a node starts without its store.
@@ -46,6 +43,7 @@ const LISTING_BUFFER_SIZE: usize = 1000;
 pub struct DirectoryStore {
     root: PathBuf,
     directory: Arc<OnceLock<Directory>>,
+    permits: ThreadPermits,
 }
 
 impl DirectoryStore {
@@ -54,6 +52,7 @@ impl DirectoryStore {
         let store = Self {
             root: root.to_owned(),
             directory: Arc::default(),
+            permits: ThreadPermits::default(),
         };
         let ((sender, receiver), opened_store) = (mpsc::channel(), store.clone());
         std::thread::spawn(move || sender.send(opened_store.open_blocking().map(drop)));
@@ -77,13 +76,26 @@ impl DirectoryStore {
         Ok(self.directory.get().expect("the directory is open"))
     }
 
+    async fn run_on_files<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        timeout: Duration,
+        create_request: impl FnOnce(LocalFileSystem) -> F,
+    ) -> Result<T> {
+        let files = self.get_directory().await?.files.clone();
+        self.permits
+            .run_request(timeout, create_request(files))
+            .await
+    }
+
     async fn run_on_directory<T: Send + 'static>(
         &self,
         timeout: Duration,
         job: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let store = self.clone();
-        run_blocking(timeout, move || Ok(job(store.open_blocking()?)?)).await
+        (self.permits)
+            .run_blocking(timeout, move || Ok(job(store.open_blocking()?)?))
+            .await
     }
 }
 
@@ -122,23 +134,28 @@ impl ObjectStore for DirectoryStore {
             let (sender, receiver) = tokio::sync::mpsc::channel(LISTING_BUFFER_SIZE);
             let has_progress = Arc::new(AtomicBool::new(false));
             let flag = has_progress.clone();
+            let permit = store.permits.acquire_permit(READ_TIMEOUT).await?;
             let task = spawn_blocking(move || {
+                let _permit = permit;
                 let send_object = |object| Ok(sender.blocking_send(object)?);
                 (store.open_blocking()?).list_objects((&prefix, &offset), &flag, send_object)
             });
-            stream::try_unfold((receiver, task, has_progress), |mut state| async {
-                let (receiver, task, has_progress) = &mut state;
-                loop {
-                    match timeout(READ_TIMEOUT, receiver.recv()).await {
-                        Ok(Some(object)) => return Ok(Some((object, state))),
-                        Ok(None) => return task.await?.map(|()| None).map_err(create_error),
-                        Err(_) if has_progress.swap(false, Relaxed) => {}
-                        Err(error) => return Err(create_error(error)),
+            Ok(stream::try_unfold(
+                (receiver, task, has_progress),
+                |mut state| async {
+                    let (receiver, task, has_progress) = &mut state;
+                    loop {
+                        match timeout(READ_TIMEOUT, receiver.recv()).await {
+                            Ok(Some(object)) => return Ok(Some((object, state))),
+                            Ok(None) => return task.await?.map(|()| None).map_err(create_error),
+                            Err(_) if has_progress.swap(false, Relaxed) => {}
+                            Err(error) => return Err(create_error(error)),
+                        }
                     }
-                }
-            })
+                },
+            ))
         };
-        listing.flatten_stream().boxed()
+        listing.try_flatten_stream().boxed()
     }
 
     async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
@@ -154,7 +171,6 @@ impl ObjectStore for DirectoryStore {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        let files = &self.get_directory().await?.files;
         if path.prefix_matches(&BackupStore::PLANS_PREFIX.into())
             && let Err(error) = self
                 .run_on_directory(READ_TIMEOUT, Directory::create_reserve)
@@ -163,10 +179,10 @@ impl ObjectStore for DirectoryStore {
             tracing::warn!(%error, "cannot reserve space for the deletion of backups");
         }
         let put_object = || {
-            apply_timeout(
-                WRITE_TIMEOUT,
-                files.put_opts(path, payload.clone(), options.clone()),
-            )
+            let (path, payload, options) = (path.clone(), payload.clone(), options.clone());
+            self.run_on_files(WRITE_TIMEOUT, |files| async move {
+                files.put_opts(&path, payload, options).await
+            })
         };
         let result = put_object().await;
         if path.prefix_matches(&BackupStore::DELETED_PREFIX.into())
@@ -198,10 +214,13 @@ impl ObjectStore for DirectoryStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let files = &self.get_directory().await?.files;
-        let mut result = apply_timeout(READ_TIMEOUT, files.get_opts(path, options)).await?;
+        let path = path.clone();
+        let get_object =
+            |files: LocalFileSystem| async move { files.get_opts(&path, options).await };
+        let mut result = self.run_on_files(READ_TIMEOUT, get_object).await?;
         if let GetResultPayload::File(file, _) = result.payload {
-            result.payload = GetResultPayload::Stream(stream_range(file, result.range.clone()));
+            result.payload =
+                GetResultPayload::Stream(self.permits.stream_range(file, result.range.clone()));
         }
         Ok(result)
     }
@@ -221,7 +240,9 @@ impl ObjectStore for DirectoryStore {
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-        let files = &self.get_directory().await?.files;
-        apply_timeout(WRITE_TIMEOUT, files.copy_opts(from, to, options)).await
+        let (from, to) = (from.clone(), to.clone());
+        let copy_object =
+            |files: LocalFileSystem| async move { files.copy_opts(&from, &to, options).await };
+        self.run_on_files(WRITE_TIMEOUT, copy_object).await
     }
 }

@@ -31,6 +31,30 @@ async fn read_of_a_hung_file_times_out() {
 }
 
 #[tokio::test]
+async fn abandoned_reads_of_a_hung_file_leave_threads_for_other_work() {
+    const BLOCKING_THREAD_COUNT: usize = 512;
+    let root = tempfile::tempdir().unwrap();
+    let (fifo_path, path) = (root.path().join("object"), "object".into());
+    mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
+    let store = DirectoryStore::open_directory(root.path()).unwrap();
+    store.get_directory().await.unwrap();
+    for _ in 0..BLOCKING_THREAD_COUNT {
+        assert!(futures::FutureExt::now_or_never(store.get(&path)).is_none());
+        tokio::task::yield_now().await;
+    }
+    let result = timeout(READ_TIMEOUT, spawn_blocking(|| ())).await;
+    std::mem::forget(
+        fs::File::options()
+            .read(true)
+            .write(true)
+            .open(fifo_path)
+            .unwrap(),
+    );
+    result.unwrap().unwrap();
+    store.put(&"other".into(), "content".into()).await.unwrap();
+}
+
+#[tokio::test]
 async fn deletion_removes_the_interrupted_uploads_of_its_backup() {
     let root = tempfile::tempdir().unwrap();
     for path in ["plans/first", "files/first/hash#1", "files/second/hash#1"] {

@@ -237,10 +237,11 @@ impl Uploader {
         let cluster = &self.server.cluster;
         let has_backup = (cluster.load_map().find_backup_schedule(key.collection_id))
             .is_some_and(|schedule| schedule.record.is_some());
-        if !has_backup
-            || (self.check_instant.lock())
-                .is_some_and(|instant| instant.elapsed() < STORE_CHECK_INTERVAL)
-        {
+        // A directory can be unmounted at any time, and its listing is not billed.
+        let is_checked = !store.is_directory()
+            && (self.check_instant.lock())
+                .is_some_and(|instant| instant.elapsed() < STORE_CHECK_INTERVAL);
+        if !has_backup || is_checked {
             return Ok(());
         }
         if !store.has_complete_backup().await? {
