@@ -14,7 +14,7 @@ use crate::{LogReplay, format::INDEX_FORMAT};
 
 /// The index, a manifest and a chunk are each buffered whole.
 pub(crate) const MAX_INDEX_BYTES: u64 = 16 << 20;
-const MAX_MANIFEST_BYTES: u64 = 256 << 20;
+const MAX_MANIFEST_BYTES: u64 = 4 << 30;
 const MAX_CHUNK_BYTES: u32 = 64 << 20;
 
 #[derive(Clone, Debug)]

@@ -4,12 +4,15 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use liveshard_model::{ByteStream, Result, ShardId};
+use liveshard_model::{ByteStream, Error, Result, ShardId};
 use liveshard_runtime::Runtime;
-use liveshard_storage::{CheckpointReader, FileDescriptor, Manifest};
+use liveshard_storage::{CheckpointReader, DECODED_SIZE_FACTOR, FileDescriptor, Manifest};
 use liveshard_transfer::{ChunkSource, stream_chunks};
 
 use crate::{SnapshotIndex, list_files};
+
+/// A node with little free memory must still take backups.
+const MAX_UNCHARGED_MANIFEST_BYTES: u64 = 256 << 20;
 
 pub struct SnapshotReader {
     pub index: SnapshotIndex,
@@ -48,6 +51,16 @@ impl SnapshotReader {
 
     pub async fn read_manifest(&self, shard_id: ShardId) -> Result<Manifest> {
         let file = self.index.require_manifest_file(shard_id)?;
+        let account = self.runtime.get_memory_account();
+        let byte_count = DECODED_SIZE_FACTOR * file.size_bytes;
+        let _memory = match file.size_bytes > MAX_UNCHARGED_MANIFEST_BYTES {
+            true => Some(account.try_borrow_bytes(byte_count).ok_or_else(|| {
+                Error::Overloaded(format!(
+                    "The manifest of shard {shard_id} needs {byte_count} bytes of free memory"
+                ))
+            })?),
+            false => None,
+        };
         let chunks: Vec<_> = self.stream_file(shard_id, file).try_collect().await?;
         self.index.decode_manifest(&chunks.concat())
     }

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use liveshard_fault_tests::{RECOVERY_TIMEOUT, Workload};
+use liveshard_backup::BackupPlan;
+use liveshard_fault_tests::{RECOVERY_TIMEOUT, Workload, assert_error_contains};
 use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
+use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -38,4 +40,37 @@ fn node_with_little_memory_downloads_few_shards_at_a_time() {
         .await;
         assert_eq!(fixture.read_points(TARGET).await, expected_points);
     });
+}
+
+/// The plan only declares such a manifest, so an admitted read finds an object of another size.
+#[test]
+fn large_manifest_is_limited_only_by_the_memory() {
+    for (memory_bytes, expected_text) in [
+        (1 << 30, "bytes of free memory"),
+        (64 << 30, "expected 314572800"),
+    ] {
+        run_simulation(2, async |simulation| {
+            let fixture = Fixture::start(&simulation, 1, 10).await;
+            let host = fixture.cluster.get_host(0);
+            let name = create_backup(host.clone()).await.unwrap().name;
+            let path = format!("plans/{name}").into();
+            let content = fixture.objects.get(&path).await.unwrap().bytes().await;
+            let mut plan = BackupPlan::from_bytes(&content.unwrap()).unwrap();
+            for file in plan.index.manifests.values_mut() {
+                (file.size_bytes, file.chunk_bytes) = (300 << 20, 1 << 20);
+                file.chunk_checksums = [0; 300].into();
+                fixture
+                    .objects
+                    .put(&format!("files/{name}/{}", file.hash).into(), "".into())
+                    .await
+                    .unwrap();
+            }
+            (fixture.objects.put(&path, plan.to_bytes().into()).await).unwrap();
+            host.machine.set_available_memory_bytes(memory_bytes);
+            host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+            let result = restore_target(host, RestoreInput::Backup { name }).await;
+            assert_error_contains(result, expected_text);
+        });
+    }
 }
