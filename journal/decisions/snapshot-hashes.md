@@ -67,7 +67,8 @@ A capture commits one entry per shard. A comparison of records forces a checkpoi
 
 - Without 1 to 3, a shard refuses a backup after a deletion or a change of a payload, and after an insertion if it had any overwrite before.
   An old disk that lost a write can have the same files, and 0.3.0 accepted both states. This affects a backup from before the last
-  restart on 0.3.0, and a shard whose writes were coordinated only by nodes without a replica.
+  restart on 0.3.0, and a shard whose writes were coordinated only by nodes without a replica. `backups/written_shard_refuses_old_backup.py` shows it.
+  Accepting that state would answer 200 for the old disk too, so the refusal stays.
 - The third proof relies on G8, so `--assume-current-disk` on a majority of old disks defeats it.
 
 ### An attempt to do without the third proof

@@ -25,6 +25,22 @@ const SHORT_POLICY: BackupPolicy = BackupPolicy {
 };
 
 impl Fixture {
+    /// Replaces each command, and keeps the checksum valid.
+    async fn forge_largest_segment(&self, replace_command: impl Fn(Vec<u8>) -> Vec<u8>) {
+        let (object, content) = self.find_largest_object("logs").await;
+        let format = FileFormat {
+            magic: *b"LSLOGSEG",
+            version: 1,
+        };
+        let (path, mut commands): (String, Vec<liveshard_replication::LoggedCommand>) =
+            format.decode_value(&content).unwrap();
+        for logged in &mut commands {
+            logged.command = replace_command(logged.command.to_vec()).into();
+        }
+        self.write_object(&object, format.encode_value(&(path, commands)))
+            .await;
+    }
+
     async fn find_largest_object(&self, prefix: &str) -> (ObjectMeta, Vec<u8>) {
         let objects = self.list_objects(prefix).await.into_iter();
         let object = objects.max_by_key(|object| object.size).unwrap();
@@ -210,25 +226,109 @@ fn invalid_archived_write_fails_the_restore_and_no_node() {
         let state = fixture.write_and_save(0..200, Write::Update(2)).await;
         sleep(ARCHIVE_DELAY).await;
         // The payloads of the upserts become invalid JSON, which the updates would parse.
-        let (object, content) = fixture.find_largest_object("logs").await;
-        let format = FileFormat {
-            magic: *b"LSLOGSEG",
-            version: 1,
-        };
-        let (path, mut commands): (String, Vec<liveshard_replication::LoggedCommand>) =
-            format.decode_value(&content).unwrap();
-        for logged in &mut commands {
-            let mut bytes = logged.command.to_vec();
+        let corrupt_payload = |mut bytes: Vec<u8>| {
             if let Some(offset) = bytes.windows(5).position(|text| text == b"{\"ups") {
                 bytes[offset] = b'[';
             }
-            logged.command = bytes.into();
-        }
-        fixture
-            .write_object(&object, format.encode_value(&(path, commands)))
-            .await;
+            bytes
+        };
+        fixture.forge_largest_segment(corrupt_payload).await;
         assert_error_contains(restore_to_time(&host, Some(state.time)).await, "is invalid");
         assert!(fixture.cluster.list_hosts().iter().all(Host::is_ready));
+    });
+}
+
+#[test]
+fn deeply_nested_archived_write_fails_the_restore_and_no_node() {
+    // The encodings of `Write { WithValueLimit { .. } }`, `Write { Batch [ .. ] }` and of a `Change`
+    // whose filter has one `Condition::Filter`.
+    let cases: [(&[u8], &[u8]); 3] = [
+        (&[0, 0], &[6]),
+        (&[0, 0], &[4, 1]),
+        (&[0, 0, 1, 0, 1], &[1, 4]),
+    ];
+    for (prefix, level) in cases {
+        run_simulation(9, async |simulation| {
+            let fixture = start_scheduled(&simulation, 3).await;
+            let state = fixture.write_and_save(0..200, Write::Upsert(1)).await;
+            sleep(ARCHIVE_DELAY).await;
+            let create_command = |_| [prefix, &level.repeat(1 << 20)].concat();
+            fixture.forge_largest_segment(create_command).await;
+            let result = restore_to_time(&fixture.cluster.get_host(1), Some(state.time)).await;
+            assert_error_contains(result, "nested over 64 levels");
+            assert!(fixture.cluster.list_hosts().iter().all(Host::is_ready));
+        });
+    }
+}
+
+#[test]
+fn directory_that_is_unmounted_between_two_segments_causes_no_gap() {
+    run_simulation(20, async |simulation| {
+        let fixture = Fixture::start(&simulation, 1, 100).await;
+        let host = fixture.cluster.get_host(0);
+        let store = BackupStore::new(fixture.objects.clone(), "file:///backups");
+        host.update_options(|options| options.backup.store = Some(store));
+        host.restart_process();
+        fixture.cluster.wait_for_convergence().await;
+        set_schedule(&host, Some(DAILY_POLICY)).await.unwrap();
+        sleep(ARCHIVE_DELAY).await;
+        let remove_objects = async || {
+            let mut objects = Vec::new();
+            for object in fixture.list_objects("").await {
+                let content = fixture.objects.get(&object.location).await.unwrap();
+                fixture.objects.delete(&object.location).await.unwrap();
+                objects.push((object, content.bytes().await.unwrap()));
+            }
+            objects
+        };
+        let mounted_objects = remove_objects().await;
+        let state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+        sleep(ARCHIVE_DELAY).await;
+        remove_objects().await;
+        for (object, content) in mounted_objects {
+            fixture.write_object(&object, content).await;
+        }
+        fixture.check_restore(&state).await;
+    });
+}
+
+#[test]
+fn store_that_forbids_reads_of_missing_objects_takes_and_deletes_backups() {
+    run_simulation(21, async |simulation| {
+        let fixture = Fixture::start(&simulation, 1, 100).await;
+        let host = fixture.cluster.get_host(0);
+        (FaultyStore::connect_host(&fixture, &host).await).set_fault(Fault::HiddenAbsence, "");
+        let backup = create_backup(host.clone()).await.unwrap();
+        set_schedule(&host, Some(DAILY_POLICY)).await.unwrap();
+        delete_backup(&host, &backup).await;
+        fixture
+            .check_restore(&fixture.write_and_save(0..40, Write::Upsert(1)).await)
+            .await;
+    });
+}
+
+#[test]
+fn replay_of_overwrites_needs_little_more_space_than_its_result() {
+    run_simulation(22, async |simulation| {
+        let fixture = start_scheduled(&simulation, 1).await;
+        let host = fixture.cluster.get_host(0);
+        for id in 0..200 {
+            fixture.write_keys(0..200, Write::Upsert(id)).await;
+            sleep(Duration::from_millis(400)).await;
+        }
+        let state = fixture.save_state().await;
+        sleep(Duration::from_secs(60)).await;
+        // Without a checkpoint, no replaced file is freed.
+        host.update_options(|options| options.storage.checkpoint_interval_bytes = 1 << 30);
+        host.restart_process();
+        sleep(Duration::from_secs(60)).await;
+        let log_bytes: u64 = (fixture.list_objects("logs").await.iter())
+            .map(|object| object.size)
+            .sum();
+        // The reserve is 1/8 of the disk.
+        let disk = host.machine.get_disk();
+        disk.set_capacity(Some((disk.get_used_bytes() + log_bytes / 6) * 8 / 7));
+        fixture.check_restore(&state).await;
     });
 }
 

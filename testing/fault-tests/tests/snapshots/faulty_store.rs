@@ -35,6 +35,8 @@ pub enum Fault {
     UnreadableContent,
     /// Reads report that the object does not exist.
     MissingObject,
+    /// Reads of an object that does not exist are forbidden, as on S3 without the right to list the bucket.
+    HiddenAbsence,
     IncompleteListing,
     /// Reads never return.
     HungRead,
@@ -103,6 +105,7 @@ impl FaultyStore {
         let (path, source) = (path.to_string(), format!("{fault:?}").into());
         Err(match fault {
             Fault::MissingObject => Error::NotFound { path, source },
+            Fault::HiddenAbsence => Error::PermissionDenied { path, source },
             _ => Error::Generic {
                 store: "FaultyStore",
                 source,
@@ -153,6 +156,9 @@ impl ObjectStore for FaultyStore {
             return pending().await;
         }
         self.inject_fault(Fault::MissingObject, path)?;
+        if self.objects.head(path).await.is_err() {
+            self.inject_fault(Fault::HiddenAbsence, path)?;
+        }
         if options.head {
             return self.objects.get_opts(path, options).await;
         }
