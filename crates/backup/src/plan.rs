@@ -4,11 +4,8 @@ use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use liveshard_model::{
-    BackupInfo, ClusterVersion, ConfigRecord, ContentHash, Error, FieldSchema, NodeId, Result,
-    ShardId, Tagged,
-    format::{
-        POSITIONAL_FILE_VERSION, TAGGED_FILE_VERSION, decode_file_body, has_positional_encoding,
-    },
+    BackupInfo, ClusterVersion, ConfigRecord, ContentHash, Error, NodeId, Result, ShardId, Tagged,
+    format::{POSITIONAL_FILE_VERSION, TAGGED_FILE_VERSION, decode_file_body},
 };
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 
@@ -44,17 +41,12 @@ impl BackupPlan {
         })
     }
 
-    /// A deletion needs `files` of every plan in the store, also a deletion by an earlier release. So from
-    /// cluster version 5, a positional plan with `files` precedes the content that such a release would refuse.
-    pub fn to_shared_bytes(&self, cluster_version: ClusterVersion) -> Bytes {
-        let schemas = self.index.config.payload_schema.values();
-        let index_version = (schemas.map(FieldSchema::get_min_cluster_version))
-            .fold(ClusterVersion::MINIMUM, Ord::max);
-        // Release 0.4.0 can restore such an index, and needs format version 2 for that.
-        let has_v4_index = index_version == ClusterVersion::V4
-            || index_version < ClusterVersion::V4 && !has_positional_encoding(&self.index);
-        if cluster_version < ClusterVersion::V5 || has_v4_index || has_positional_encoding(self) {
-            return self.to_bytes();
+    /// A deletion needs `files` of every plan in the store, also a deletion by an earlier release. So a
+    /// positional plan with `files` precedes one that no earlier release decodes.
+    pub fn to_bytes(&self) -> Bytes {
+        let mut schemas = self.index.config.payload_schema.values();
+        if schemas.all(|schema| schema.get_min_cluster_version() < ClusterVersion::V5) {
+            return PLAN_FORMAT.encode_extensible_value(self);
         }
         let mut suffix = self.clone();
         let mut prefix = Self {
@@ -63,18 +55,12 @@ impl BackupPlan {
             config_record: None,
             ..suffix.clone()
         };
-        if index_version >= ClusterVersion::V5 {
-            // An earlier release refuses to restore an index without manifests.
-            prefix.index.manifests.clear();
-            prefix.index.codebooks.clear();
-            prefix.index.config.vectors.clear();
-            prefix.index.config.payload_schema.clear();
-        }
+        // An earlier release refuses to restore an index without manifests.
+        prefix.index.manifests.clear();
+        prefix.index.codebooks.clear();
+        prefix.index.config.vectors.clear();
+        prefix.index.config.payload_schema.clear();
         (PLAN_FORMAT.with_version(POSITIONAL_FILE_VERSION)).encode_value(&(prefix, Tagged(suffix)))
-    }
-
-    pub fn to_bytes(&self) -> Bytes {
-        PLAN_FORMAT.encode_extensible_value(self)
     }
 
     pub fn is_uploader(&self, hash: ContentHash) -> bool {

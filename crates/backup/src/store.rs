@@ -29,8 +29,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use liveshard_model::{
-    ArchiveId, BackupInfo, ByteStream, ClusterId, ClusterVersion, ContentHash, Error, Result,
-    limits::Limit,
+    ArchiveId, BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result, limits::Limit,
 };
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::ChunkSource;
@@ -213,10 +212,8 @@ impl BackupStore {
         plan: &mut BackupPlan,
         files: Vec<FileDescriptor>,
         parent: Option<&BackupPlan>,
-        cluster_version: ClusterVersion,
     ) -> Result<()> {
-        self.write_plan(plan, files.clone(), parent, cluster_version)
-            .await?;
+        self.write_plan(plan, files.clone(), parent).await?;
         if let Some(parent) = parent
             && self.has_object(DELETED_PREFIX, &parent.name).await?
         {
@@ -224,7 +221,7 @@ impl BackupStore {
             // first write from replacing the second plan.
             self.delete_backup(&plan.name).await?;
             plan.name += "-full";
-            self.write_plan(plan, files, None, cluster_version).await?;
+            self.write_plan(plan, files, None).await?;
         }
         Ok(())
     }
@@ -484,15 +481,10 @@ impl BackupStore {
         plan: &mut BackupPlan,
         files: Vec<FileDescriptor>,
         parent: Option<&BackupPlan>,
-        cluster_version: ClusterVersion,
     ) -> Result<()> {
         self.assign_files(plan, files, parent).await?;
-        self.write_object(
-            PLANS_PREFIX,
-            &plan.name,
-            plan.to_shared_bytes(cluster_version),
-        )
-        .await
+        self.write_object(PLANS_PREFIX, &plan.name, plan.to_bytes())
+            .await
     }
 
     /// Returns the objects that only deleted backups need, or `None` if another deletion began

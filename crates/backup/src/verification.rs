@@ -44,7 +44,7 @@ struct Verification<'a> {
 
 impl Repository {
     /// Reads every file of the backup `name` and the segments that follow it. Returns one message per
-    /// missing or corrupt file, and per corrupt segment.
+    /// missing or corrupt file or segment.
     pub async fn verify_backup(&self, name: &str) -> Result<Vec<String>> {
         let source = self.require_store()?.open_backup(name).await?;
         let verification = Verification {
@@ -66,7 +66,7 @@ impl Repository {
         verification.verify_files().await?;
         let mut messages = verification.messages.into_inner();
         if let Some(base) = &source.plan.base {
-            messages.extend(self.require_store()?.verify_segments(base).await?);
+            messages.extend(self.verify_segments(base).await?);
         }
         messages.sort();
         Ok(messages)

@@ -214,14 +214,8 @@ async fn begin_backup(
     snapshots.runtime.pass_failpoint("backup.write_plan").await;
     let descriptors = backup.files.iter().map(|(_, file)| file.clone()).collect();
     let store = snapshots.repository.require_store()?;
-    let cluster_version = snapshots.runtime.get_cluster_version();
     match store
-        .begin_backup(
-            &mut backup.plan,
-            descriptors,
-            backup.parent.as_ref(),
-            cluster_version,
-        )
+        .begin_backup(&mut backup.plan, descriptors, backup.parent.as_ref())
         .await
     {
         Ok(()) => Ok(backup),

@@ -1,18 +1,17 @@
-# A scheduled backup blocked the deletions of release 0.3.0
+# A scheduled backup blocks the deletions of release 0.3.0 (open)
 
-**Found by** an independent, model-run test. Beside another cluster's scheduled backup, `DELETE /backups/NAME` of 0.3.0 got 500 and removed no file.
+**Found by** an independent, model-run test. Beside another cluster's scheduled backup, `DELETE /backups/NAME` of 0.3.0 gets 500 and removes no file.
 
-**Cause.** A deletion reads every plan of the store. A plan with a tagged field has format version 2, which 0.3.0 refuses. By reading, 0.4.0 likewise refuses a plan with an analyzer of cluster version 5.
+**Cause.** A deletion reads every plan of the store. A plan with a tagged field has format version 2, which 0.3.0 refuses. 0.4.0 likewise refused a plan with an analyzer of cluster version 5.
 
-**Fix.** Both releases ignore the bytes after a positional plan. From cluster version 5, such a plan comes first, with the list of files, and the tagged one follows without that list. An earlier
-release sees a scheduled backup as a manual one. If it cannot decode the index, it gets one without manifests, which it refuses to restore.
+**Attempt.** Both releases ignore the bytes after a positional plan. So such a plan came first, with the list of files, and the tagged one followed. It was built for scheduled backups, and withdrawn:
+0.4.0 reads the link to the archive only from format version 2, so a standby of that release could no longer restore to a time. 0.3.0 reads only version 1, and both read the same object.
 
-| Option | Result |
+| Other option, rejected by reasoning | Result |
 | --- | --- |
-| Another prefix for new plans | An earlier release would delete the files that they share with its own backups. |
-| A second object with the new fields | Two writes per plan, and earlier releases would leave it behind. |
-| The positional plan for every index | Not possible for one that 0.4.0 introduced. 0.4.0 restores it only from format version 2, and 0.3.0 reads only version 1. |
+| Another prefix for new plans | An earlier release would delete the files that they share with its own backups, and 0.4.0 would not find them. |
+| A second object with the new fields | 0.4.0 does not read it. |
 
-**Cost.** Release 0.4.0 cannot restore to a time from a scheduled backup of cluster version 5. It does not know the segments and stamps of that version either. Backups with a vector kind or an index of 0.4.0 still block 0.3.0.
+**Fixed part.** That form remains for a plan with an index of cluster version 5, which no earlier release can restore anyway. They now see its files, and an index without manifests.
 
-**Tests.** `earlier_releases_decode_the_files_of_a_plan_of_cluster_version_5`, and `backups/schedule_blocks_old_deletions.py` with the real release.
+**Tests.** `earlier_releases_decode_the_files_of_a_plan_of_cluster_version_5`. `backups/schedule_blocks_old_deletions.py` shows the open case.

@@ -10,7 +10,7 @@ def check_promise(cluster: Cluster, is_control: bool) -> str | None:
     store_argument = f"--backup-store={cluster.directory / 'store'}"
     (old_node,) = cluster.start_nodes(1, store_argument, binary=get_release_binary("0.3.0"))
     (new_node,) = cluster.start_nodes(1, store_argument)
-    wait_until(lambda: (new_node.get_cluster_version() or 0) >= 5, 60, "cluster version 5")
+    wait_until(lambda: (new_node.get_cluster_version() or 0) >= 4, 60, "cluster version 4")
     for node, collection in [(old_node, "production"), (new_node, "staging")]:
         node.create_collection(collection, shard_number=1)
         node.upsert_ids(collection, range(10))

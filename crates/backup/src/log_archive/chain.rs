@@ -69,7 +69,11 @@ impl SegmentSet {
 
     /// Call it after each listing, and before the methods that find a segment by its id.
     pub fn sort_by_id(&mut self) {
-        self.segments.sort_unstable_by_key(|segment| segment.id);
+        // A `Resume` takes precedence over the `Commands` with its id.
+        let is_commands = |index: u32| self.kinds[index as usize] == SegmentKind::Commands;
+        (self.segments).sort_unstable_by_key(|segment| {
+            (segment.id, segment.kind_index.is_some_and(is_commands))
+        });
         self.segments.dedup_by_key(|segment| segment.id);
     }
 
@@ -230,6 +234,22 @@ impl Chain {
         let keys = (self.set.corrupt_keys.values()).filter(|key| key.end_time >= link.start_time);
         let path = keys.min_by_key(|key| key.end_time)?.to_path();
         Some(format!("Object {path} of the log archive is corrupt"))
+    }
+
+    /// Returns the last end time of the segments that are corrupt or follow a missing one, and begin after `time`.
+    pub fn find_detached_time(&self, time: Duration) -> Option<Duration> {
+        let branches = (self.branches.iter().zip(0..)).filter(|&(branch, index)| {
+            // A root branch begins with the predecessor that is not listed.
+            branch.parent.is_none()
+                && branch.segment_indexes.len() > 1
+                && self.get_segment((index, 1)).get_end_time() > time
+        });
+        let times = branches.map(|(branch, _)| Duration::from_micros(branch.end_micros));
+        let corrupt_times = self.set.corrupt_keys.values().map(|key| key.end_time);
+        times
+            .chain(corrupt_times)
+            .filter(|&end_time| end_time > time)
+            .max()
     }
 
     fn find_key(&self, id: SegmentId) -> Option<SegmentKey> {

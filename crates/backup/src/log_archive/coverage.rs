@@ -45,6 +45,8 @@ struct ShardCoverage {
     claims: Vec<Claim>,
     current_claims: Vec<Claim>,
     corruption: Option<String>,
+    /// The times after `claims` that the chain has reached, but that a missing or corrupt segment has cut off.
+    lost_window: Option<RestoreWindow>,
 }
 
 /// What follows one complete backup.
@@ -132,6 +134,11 @@ impl Coverage {
         .filter(|_| self.time <= time)
     }
 
+    /// Returns, for each chain that a missing or corrupt segment has cut off, the times that it has lost.
+    pub fn list_lost_windows(&self) -> Vec<RestoreWindow> {
+        list_lost_windows(&self.shards)
+    }
+
     /// Returns the latest time that any shard has reached.
     pub fn find_last_shard_time(&self) -> Duration {
         find_last_shard_time(&self.shards)
@@ -154,6 +161,12 @@ fn list_common_windows(
         end_time: Duration::MAX,
     };
     (shards.iter().map(|shard| shard.list_windows(scope))).fold(vec![window], intersect_windows)
+}
+
+fn list_lost_windows(shards: &[ShardCoverage]) -> Vec<RestoreWindow> {
+    let claims = shards.iter().flat_map(|shard| &shard.claims);
+    let child_windows = claims.flat_map(|(_, children)| list_lost_windows(children));
+    (child_windows.chain(shards.iter().filter_map(|shard| shard.lost_window))).collect()
 }
 
 fn find_last_shard_time(shards: &[ShardCoverage]) -> Duration {
@@ -328,17 +341,27 @@ impl CoverageRequest<'_> {
                 let ends = cursor.map(|cursor| (cursor.segment_id, cursor.end_time));
                 let paths = (ends.into_iter().chain(splits.filter(|_| cursor.is_none())))
                     .map(|end| chain.list_spans_through(link, end, self.time));
-                (
+                let paths = Vec::from_iter(paths);
+                let start_time =
+                    (spans.iter().map(|span| span.window.end_time)).fold(link.start_time, Ord::max);
+                let lost_window =
+                    (chain.find_detached_time(start_time)).map(|end_time| RestoreWindow {
+                        start_time,
+                        end_time,
+                    });
+                let shard = ShardCoverage {
                     link,
-                    Vec::from_iter(paths),
-                    spans,
-                    chain.describe_corruption(link),
-                )
+                    claims: Vec::new(),
+                    current_claims: Vec::new(),
+                    corruption: chain.describe_corruption(link),
+                    lost_window,
+                };
+                (shard, paths, spans)
             }));
             drop(chain);
 
             let mut split_children = BTreeMap::new();
-            let splits = link_spans.iter().flat_map(|(_, _, spans, _)| spans);
+            let splits = link_spans.iter().flat_map(|(_, _, spans)| spans);
             for (_, children) in Vec::from_iter(splits.filter_map(|span| span.split)) {
                 if let Entry::Vacant(entry) = split_children.entry(children.seed)
                     && max_split_count > 0
@@ -369,12 +392,11 @@ impl CoverageRequest<'_> {
                 |spans: Vec<Span>| Vec::from_iter(spans.into_iter().map(create_claim));
             let shards = link_spans
                 .into_iter()
-                .map(|(link, paths, spans, corruption)| ShardCoverage {
-                    corruption,
-                    link,
+                .map(|(shard, paths, spans)| ShardCoverage {
                     claims: create_claims(spans),
                     current_claims: (paths.into_iter().map(create_claims).find(is_current))
                         .unwrap_or_default(),
+                    ..shard
                 });
             Ok(shards.collect())
         })

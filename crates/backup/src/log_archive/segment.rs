@@ -31,7 +31,7 @@ pub enum SegmentKind {
     /// It ends with the cutover of a split, has no successor, and may have a `ConfigRecord`.
     Split(ChildChains),
     /// Since cluster version 5. It has no command, and precedes the segments of a leader that has started
-    /// after its predecessor's end time, possibly on an old or copied disk.
+    /// after its predecessor's end time, possibly on an old or copied disk. An empty `Commands` has the same id.
     Resume {
         /// The start of the leader's process.
         start_time: Duration,
@@ -146,7 +146,20 @@ impl BackupStore {
     /// `content` is the result of `SegmentKey::encode_commands`.
     pub async fn write_segment(&self, key: SegmentKey, content: Bytes) -> Result<()> {
         let result = self.objects.put(&key.to_path(), content.into()).await;
-        result.map(drop).map_err(convert_error)
+        result.map_err(convert_error)?;
+        if let SegmentKind::Resume { .. } = key.kind {
+            // Release 0.4.0 ignores that kind, and would take the chain for ended.
+            let key = SegmentKey {
+                kind: SegmentKind::Commands,
+                ..key
+            };
+            let result = self
+                .objects
+                .put(&key.to_path(), key.encode_commands(&[]).into())
+                .await;
+            result.map_err(convert_error)?;
+        }
+        Ok(())
     }
 
     /// Tests whether the store accepts writes, with a request that holds no memory if it hangs.

@@ -3,19 +3,21 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use liveshard_model::{ArchiveId, Error, Result};
+use liveshard_model::{ArchiveId, Error, Result, format_unix_time};
 
 use super::{ArchiveBase, ChainLink, SegmentKey, SegmentKind};
-use crate::BackupStore;
+use crate::{BackupStore, Repository};
 
 const PARALLEL_SEGMENT_COUNT: usize = 4;
 /// The shards pass the time of a backup in different segments.
 const END_TIME_MARGIN: Duration = Duration::from_secs(60);
 
-impl BackupStore {
-    /// Returns one message per corrupt segment between `base` and the next backup of its archive.
+impl Repository {
+    /// Returns one message per corrupt segment between `base` and the next backup of its archive, or else
+    /// one per chain that lacks a segment there.
     pub(crate) async fn verify_segments(&self, base: &ArchiveBase) -> Result<Vec<String>> {
-        let backups = self.list_scheduled_backups().await?;
+        let store = self.require_store()?;
+        let backups = store.list_scheduled_backups().await?;
         let next_backup = backups.iter().find(|backup| {
             backup.is_complete
                 && backup.base.archive_id == base.archive_id
@@ -25,7 +27,7 @@ impl BackupStore {
         let (mut links, mut messages) = (base.links.clone(), Vec::new());
         let mut split_seeds = BTreeSet::new();
         while let Some(link) = links.pop() {
-            let (keys, marked_ids) = self.list_keys(base.archive_id, link, end_time).await?;
+            let (keys, marked_ids) = store.list_keys(base.archive_id, link, end_time).await?;
             for key in &keys {
                 if let SegmentKind::Split(children) = key.kind
                     && split_seeds.insert(children.seed)
@@ -34,15 +36,29 @@ impl BackupStore {
                 }
             }
             let reads = stream::iter(keys)
-                .map(|key| self.verify_segment(key, marked_ids.contains(&key.id.0)));
+                .map(|key| store.verify_segment(key, marked_ids.contains(&key.id.0)));
             let mut reads = reads.buffered(PARALLEL_SEGMENT_COUNT);
             while let Some(message) = reads.try_next().await? {
                 messages.extend(message);
             }
         }
+        if messages.is_empty() {
+            let coverages = self.read_coverages(&[base], &[], None).await?;
+            let mut windows = coverages[0].list_lost_windows();
+            windows
+                .retain(|window| next_backup.is_none_or(|next| window.start_time < next.base.time));
+            messages.extend(windows.iter().map(|window| {
+                format!(
+                    "The log archive lacks a segment after {}",
+                    format_unix_time(window.start_time.max(base.time))
+                )
+            }));
+        }
         Ok(messages)
     }
+}
 
+impl BackupStore {
     /// Returns the segments that a replay can need, and the ids of those that are marked as corrupt.
     async fn list_keys(
         &self,

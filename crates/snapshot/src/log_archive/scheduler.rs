@@ -1,14 +1,20 @@
 //! Takes and expires the backups of each schedule. One node does so, but two that overlap only take
 //! one backup too many. Every pass starts from the store and the cursors, so a crash loses no state.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use liveshard_backup::{Coverage, Damage, Forks, ScheduledBackup};
 use liveshard_model::{
-    ArchiveCursor, ArchiveId, ClusterVersion, CollectionId, Error, Result, Tagged,
+    ArchiveCursor, ArchiveId, ClusterVersion, CollectionId, Error, RestoreId, Result, Tagged,
 };
 use liveshard_runtime::{Backoff, Executor};
-use liveshard_shard_map::{ArchiveRecord, BackupSchedule, Collection, Command, ScheduleCommand};
+use liveshard_shard_map::{
+    ArchiveRecord, BackupSchedule, Collection, Command, ScheduleCommand, ShardMap,
+};
 use liveshard_transfer::CursorReports;
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -24,6 +30,7 @@ use super::{
     has_schedule, is_split_finishing,
     permits::KeyedPermits,
     sources::{list_windows, read_coverages},
+    start_passes,
     status::{compute_chain_digest, has_new_chain, iterate_scheduled},
 };
 use crate::{
@@ -80,6 +87,7 @@ impl Scheduler {
         } = &*self.snapshots;
         // A task ends after its sender is dropped, but first finishes its pass.
         let mut senders = BTreeMap::<CollectionId, watch::Sender<bool>>::new();
+        let mut failed_ids = BTreeSet::new();
         loop {
             if senders.is_empty() {
                 cluster.wait_for_map(has_schedule).await;
@@ -87,8 +95,12 @@ impl Scheduler {
             sleep(POLL_INTERVAL).await;
             let map = cluster.load_map();
             let mut previous_senders = std::mem::take(&mut senders);
+            let previous_ids = std::mem::replace(&mut failed_ids, list_damaged_restores(&map));
             if !cluster.is_first_reachable_node(&map) {
                 continue;
+            }
+            if !previous_senders.is_empty() && !failed_ids.is_subset(&previous_ids) {
+                start_passes(&self.snapshots, |_| true);
             }
             let reports = CursorReports::collect(&self.snapshots.transport, &map).await;
             let now = self.snapshots.read_time().await.unwrap_or_default();
@@ -277,6 +289,17 @@ impl Scheduler {
             .await
             .map(drop)
     }
+}
+
+/// Returns the restores that may have failed on a missing or corrupt object, which any schedule can share.
+fn list_damaged_restores(map: &ShardMap) -> BTreeSet<RestoreId> {
+    let restores = (map.finished_restores.iter()).filter(|(_, restore)| {
+        matches!(
+            restore.outcome,
+            Err(Error::Internal(_) | Error::NotFound(_))
+        )
+    });
+    restores.map(|(&id, _)| id).collect()
 }
 
 fn is_backup_due(schedule: &BackupSchedule, last_backup_time: Duration, now: Duration) -> bool {

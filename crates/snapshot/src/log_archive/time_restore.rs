@@ -16,6 +16,7 @@ use super::{
     cursors::sync_collection,
     is_split_finishing,
     sources::{History, list_windows, load_history, read_coverages},
+    start_passes,
 };
 use crate::{
     RestoreCoordinator, SnapshotCoordinator,
@@ -47,7 +48,12 @@ pub async fn restore_to_time(
         || plan_restore(&restores.snapshots, &request),
         |error| matches!(error, Error::Unavailable(_)) && is_splitting(),
     );
-    let (mut info, mut contents) = plan.await?;
+    let (mut info, mut contents) = plan.await.inspect_err(|error| {
+        // The plan reads the segments that have parameters, and marks a corrupt one.
+        if let Error::Internal(_) = error {
+            start_passes(&restores.snapshots, |_| true);
+        }
+    })?;
     let scope = SnapshotScope::from_collection(&request.target_name);
     if request.is_dry_run {
         check_destination(&restores, &scope, &contents, &options).await?;
@@ -147,6 +153,20 @@ async fn find_latest_time(
                 "the current collection has no backup schedule, so its later writes are not archived",
             )),
         });
+    }
+    // A later backup can cover what an earlier one has lost, and shards end at different times.
+    let last_coverages = (coverages.iter().rev())
+        .take_while_inclusive(|coverage| coverage.find_end_time() != Some(end_time));
+    let lost_times =
+        (last_coverages.flat_map(Coverage::list_lost_windows)).map(|window| window.end_time);
+    if let Some(time) = lost_times
+        .max()
+        .filter(|&time| time > end_time + start_instant.elapsed())
+    {
+        return Err(Error::InvalidInput(create_message(&format!(
+            "it existed until at least {}, but a segment of its log archive is missing or corrupt",
+            format_unix_time(time)
+        ))));
     }
     let times = coverages.iter().map(Coverage::find_last_shard_time);
     let times = (times.chain(backups.iter().map(|backup| backup.base.time)))

@@ -1,6 +1,6 @@
 //! A schedule loses no backup and no log that its retention covers, and works around damaged objects.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use liveshard_fault_tests::*;
@@ -16,6 +16,7 @@ use crate::{
     backups::{delete_backup, list_backups, verify_backup},
     faulty_store::{Fault, FaultyStore},
     fixture::*,
+    store_faults::corrupt_object,
     time_restores::*,
 };
 
@@ -178,6 +179,80 @@ fn verification_finds_a_corrupt_segment_and_the_schedule_ends_its_gap() {
         assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
         fixture.check_restore(&state).await;
     });
+}
+
+/// Deletes or corrupts the largest segment of each chain, so that all shards end at about the same time.
+async fn damage_each_chain(fixture: &Fixture, is_deleted: bool) {
+    let objects = fixture.list_objects("logs").await.into_iter();
+    let segments = objects.filter(|object| object.location.extension().is_some());
+    for chain_path in BTreeSet::from_iter(segments.filter_map(|object| object.location.parent())) {
+        let (object, _) = fixture.find_largest_object(chain_path.as_ref()).await;
+        match is_deleted {
+            true => fixture.objects.delete(&object.location).await.unwrap(),
+            false => corrupt_object(fixture, &object).await,
+        }
+    }
+}
+
+#[test]
+fn latest_is_refused_after_a_missing_or_corrupt_segment() {
+    for is_deleted in [true, false] {
+        run_simulation(23, async |simulation| {
+            let fixture = start_scheduled(&simulation, 1).await;
+            let host = fixture.cluster.get_host(0);
+            fixture.write_keys(0..200, Write::Upsert(1)).await;
+            sleep(ARCHIVE_DELAY).await;
+            let deletion =
+                host.run_request(async |node| node.delete_collection(SOURCE, false).await);
+            deletion.await.unwrap();
+            damage_each_chain(&fixture, is_deleted).await;
+            let mut request = create_time_restore(None);
+            if !is_deleted {
+                assert_error_contains(run_time_restore(&host, request.clone()).await, "is corrupt");
+                let backup = list_backups(&host).await.remove(0);
+                verify_backup(&host, &backup).await.unwrap();
+                request.target_name = "other".into();
+            }
+            assert_invalid_input(
+                run_time_restore(&host, request).await,
+                "is missing or corrupt",
+            );
+        });
+    }
+}
+
+#[test]
+fn verification_finds_a_missing_segment() {
+    run_simulation(24, async |simulation| {
+        let fixture = start_scheduled(&simulation, 1).await;
+        let host = fixture.cluster.get_host(0);
+        fixture.write_keys(0..200, Write::Upsert(1)).await;
+        sleep(2 * ARCHIVE_DELAY).await;
+        damage_each_chain(&fixture, true).await;
+        let backup = list_backups(&host).await.remove(0);
+        let messages = verify_backup(&host, &backup).await.unwrap();
+        assert_eq!(messages.len(), SHARD_COUNT as usize, "{messages:?}");
+        assert!(messages[0].contains("lacks a segment"), "{messages:?}");
+        fixture.wait_for_windows(2).await;
+        let backup = list_backups(&host).await.remove(1);
+        assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
+    });
+}
+
+#[test]
+fn damage_that_a_restore_finds_starts_a_backup() {
+    for prefix in ["logs", "files"] {
+        run_simulation(25, async |simulation| {
+            let fixture = start_scheduled(&simulation, 3).await;
+            let host = fixture.cluster.get_host(1);
+            let state = fixture.write_and_save(0..200, Write::Upsert(1)).await;
+            sleep(ARCHIVE_DELAY).await;
+            corrupt_object(&fixture, &fixture.find_largest_object(prefix).await.0).await;
+            restore_to_time(&host, Some(state.time)).await.unwrap_err();
+            sleep(ARCHIVE_DELAY).await;
+            assert_eq!(list_backups(&host).await.len(), 2);
+        });
+    }
 }
 
 #[test]
