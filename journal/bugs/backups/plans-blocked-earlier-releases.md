@@ -4,8 +4,8 @@
 
 **Cause.** A deletion reads every plan of the store. A plan with a tagged field has format version 2, which 0.3.0 refuses. 0.4.0 likewise refused a plan with an analyzer of cluster version 5.
 
-**Attempt.** Both releases ignore the bytes after a positional plan. So such a plan came first, with the list of files, and the tagged one followed. It was built for scheduled backups, and withdrawn:
-0.4.0 reads the link to the archive only from format version 2, so a standby of that release could no longer restore to a time. 0.3.0 reads only version 1, and both read the same object.
+**Attempt.** Both releases ignore the bytes after a positional plan. So such a plan came first, with the list of files, and the tagged one followed. With that, the deletion of the real 0.3.0 succeeded. It was withdrawn for scheduled backups:
+0.4.0 reads the link to the archive only from format version 2, and a standby of that release got 500 for a restore to a time. 0.3.0 reads only version 1, and both read the same object.
 
 | Other option, rejected by reasoning | Result |
 | --- | --- |
