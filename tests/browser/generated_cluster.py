@@ -57,4 +57,5 @@ def generate_overview(collection_name: str) -> dict:
         "placement_problems": [],
         "outdated_peer_ids": [],
         "warnings": [],
+        "splits": [],
     }

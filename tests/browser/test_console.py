@@ -13,6 +13,7 @@ import pytest
 from dev_cluster import DevCluster
 from generated_cluster import NODE_COUNT, RACK_COUNT, SHARD_COUNT, generate_overview
 from playwright.sync_api import Page, expect
+from tokens import JWT_SECRET, create_token
 
 MARKUP = "<img src=x>&amp;\"'"
 COLLECTION_PARAMETERS = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 6}
@@ -76,6 +77,20 @@ def test_sign_in_with_the_read_only_key(cluster: DevCluster, page: Page) -> None
     page.get_by_role("button", name="Sign out").click()
     expect(key_input).to_be_visible()
     expect(page.locator("#dashboard")).to_be_hidden()
+
+
+@pytest.mark.parametrize(
+    "cluster", [["--api-key=writer", f"--jwt-secret={JWT_SECRET}"]], indirect=True
+)
+def test_token_for_one_collection_is_refused(cluster: DevCluster, page: Page) -> None:
+    page.goto(f"{cluster.get_url(0)}/console")
+    key_input = page.get_by_label("API key")
+    key_input.fill(create_token(access=[{"collection": "products", "access": "rw"}]))
+    key_input.press("Enter")
+    expect(page.get_by_role("alert")).to_contain_text("Forbidden")
+    key_input.fill("writer")
+    key_input.press("Enter")
+    expect(page.locator("#summary")).to_contain_text("3 of 3")
 
 
 def test_large_cluster(cluster: DevCluster, page: Page, tmp_path: Path) -> None:

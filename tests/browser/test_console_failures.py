@@ -4,6 +4,7 @@ import itertools
 import os
 import re
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -107,6 +108,22 @@ def test_time_left_includes_the_waiting_copies(cluster: DevCluster, page: Page) 
     expect(page.locator("#progress")).to_contain_text(re.compile(pattern))
 
 
+def test_time_left_counts_short_transfers_but_no_delay(cluster: DevCluster, page: Page) -> None:
+    overview = generate_overview("products") | {"transfers": []}
+    copy_counts = itertools.chain([1000] * 3, itertools.count(999, -1))
+
+    def serve_overview(route: Route) -> None:
+        overview["shards"][0]["waiting_copy_count"] = next(copy_counts)
+        route.fulfill(json={"result": overview})
+
+    page.route("**/cluster/overview", serve_overview)
+    # Each overview is then 2 s after the previous one, whatever the machine's load.
+    page.add_init_script("let pollCount = 0; performance.now = () => 2000 * pollCount++")
+    page.goto(f"{cluster.get_url(0)}/console")
+    expect(page.locator("#progress")).to_contain_text("about")
+    assert "about 33 min at 1.5 GiB/s" in page.locator("#progress").inner_text()
+
+
 def test_states_agree_with_the_commands(cluster: DevCluster, page: Page) -> None:
     overview = generate_overview("products")
     changes_by_state = {
@@ -131,7 +148,8 @@ def test_states_agree_with_the_commands(cluster: DevCluster, page: Page) -> None
 
     page.context.grant_permissions(["clipboard-read"])
     page.get_by_role("button", name="Copy").click()
-    assert page.evaluate("navigator.clipboard.readText()") == remedy["command"]
+    expected_command = f"{remedy['command']} --url {cluster.get_url(0)}"
+    assert page.evaluate("navigator.clipboard.readText()") == expected_command
 
 
 def test_events_keep_the_combining_marks_of_names(cluster: DevCluster, page: Page) -> None:
@@ -140,3 +158,41 @@ def test_events_keep_the_combining_marks_of_names(cluster: DevCluster, page: Pag
     expect(page.locator("#summary")).to_contain_text("3 of 3")
     cluster.connect_client(0, "rest").create_collection(name, {})
     expect(page.locator("#events")).to_contain_text(name)
+
+
+def test_restarted_node_shows_its_earlier_requests(cluster: DevCluster, page: Page) -> None:
+    client = cluster.connect_client(1, "rest")
+    client.create_collection("products", {})
+    client.count("products")
+    page.goto(f"{cluster.get_url(0)}/console")
+    expect(page.locator("#impact")).to_contain_text("None of 1 requests")
+
+    process_directory = Path(f"/proc/{cluster.node_pids[1]}")
+    command = (process_directory / "cmdline").read_text().split("\0")[:-1]
+    os.kill(cluster.node_pids[1], signal.SIGKILL)
+    expect(page.locator("#racks .unreachable")).to_have_count(1)
+    with subprocess.Popen(command) as process:
+        try:
+            expect(page.locator("#racks .unreachable")).to_have_count(0)
+            page.goto(f"{cluster.get_url(1)}/console")
+            expect(page.locator("#impact")).to_contain_text("None of 1 requests")
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("cluster", [["--rebuild-delay=1h"]], indirect=True)
+def test_dead_node_of_three_stalls_a_split(cluster: DevCluster, page: Page) -> None:
+    url = f"{cluster.get_url(0)}/collections/products"
+    parameters = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
+    assert page.request.put(url, data=parameters | {"replication_factor": 3}).ok
+    page.goto(f"{cluster.get_url(0)}/console")
+    expect(page.locator("#shards .healthy")).to_have_count(1)
+    wait_until(lambda: page.request.get(f"{cluster.get_url(2)}/readyz").ok)
+    os.kill(cluster.node_pids[2], signal.SIGKILL)
+    expect(page.locator("#progress")).to_contain_text("No node can take the replicas of peers")
+
+    assert page.request.post(f"{url}/split", data={"shard_number": 2}).ok
+    expect(page.locator("#progress")).to_contain_text("into 2 shards is preparing, and waits for")
+    expect(page.locator("#events")).to_contain_text("into 2 shards started")
+    assert page.request.delete(f"{url}/split").ok
+    expect(page.locator("#events")).to_contain_text("into 2 shards was cancelled")

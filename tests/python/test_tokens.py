@@ -1,8 +1,5 @@
 """The scope of a JWT covers listings, aliases, lookups and snapshots."""
 
-import base64
-import hmac
-import json
 from collections.abc import Iterator
 
 import httpx
@@ -10,20 +7,12 @@ import pytest
 from dev_cluster import TIMEOUT_SECONDS, DevCluster, wait_until
 from qdrant_client import QdrantClient, models
 from reference import expect_error
+from tokens import JWT_SECRET, create_token
 
 pytestmark = pytest.mark.filterwarnings("ignore:Api key is used with an insecure connection")
 
-API_KEY, SECRET = "key", "secret"
+API_KEY = "key"
 OWN_ACCESS = [{"collection": name, "access": "rw"} for name in ["own", "own-alias", "foreign"]]
-
-
-def create_token(**claims: object) -> str:
-    def encode_part(content: bytes) -> bytes:
-        return base64.urlsafe_b64encode(content).rstrip(b"=")
-
-    header = {"alg": "HS256", "typ": "JWT"}
-    message = b".".join(encode_part(json.dumps(part).encode()) for part in [header, claims])
-    return (message + b"." + encode_part(hmac.digest(SECRET.encode(), message, "sha256"))).decode()
 
 
 def connect_client(cluster: DevCluster, key: str, protocol: str = "rest") -> QdrantClient:
@@ -38,7 +27,7 @@ def connect_client(cluster: DevCluster, key: str, protocol: str = "rest") -> Qdr
 
 @pytest.fixture(name="cluster", scope="module")
 def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
-    arguments = [f"--api-key={API_KEY}", f"--jwt-secret={SECRET}"]
+    arguments = [f"--api-key={API_KEY}", f"--jwt-secret={JWT_SECRET}"]
     cluster = DevCluster(tmp_path_factory.mktemp("cluster"), *arguments)
     cluster.start_nodes()
     wait_until(lambda: cluster.connect_http(0).get("/readyz").is_success)

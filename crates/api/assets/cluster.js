@@ -21,6 +21,15 @@ import { estimateRemainder } from "./transfers.js";
  * @property {{collection_name: string, shard_id: number, reason: string}[]} placement_problems
  * @property {number[]} outdated_peer_ids
  * @property {Warning[]} warnings
+ * @property {Split[]} splits
+ */
+
+/**
+ * @typedef {object} Split
+ * @property {string} collection_name
+ * @property {number} shard_number
+ * @property {string} state
+ * @property {string | null} waits_for
  */
 
 /**
@@ -130,8 +139,10 @@ function listWarnings({ warnings, outdated_peer_ids, placement_problems }) {
 function createWarning({ label, message, advice, remedy }) {
   const lines = [[createSpan("warning", `${label}: ${message}`)], ...(advice ? [[advice]] : [])];
   if (remedy) {
+    const isRemote = /^liveshard (?!serve)/.test(remedy.command);
+    const command = isRemote ? `${remedy.command} --url ${location.origin}` : remedy.command;
     lines.push(
-      [createElement("code", {}, [remedy.command]), createElement("button", {}, ["Copy"])],
+      [createElement("code", {}, [command]), createElement("button", {}, ["Copy"])],
       [`Risk: ${remedy.risk}`],
     );
   }
@@ -151,11 +162,17 @@ function describeProgress(overview) {
     (peer) => peer.rebuild_delay_seconds && peer.replica_count > 0,
   );
   const sentences = groupByName(waitingPeers, (peer) =>
-    formatTimeSpan(peer.rebuild_delay_seconds ?? 0),
-  ).map(
-    ([delay, peers]) =>
-      `The rebuild delay of peers [${peers.map((peer) => peer.peer_id).join(", ")}] ends in ${delay}.`,
-  );
+    hasRebuildTarget(overview, peer) ? formatTimeSpan(peer.rebuild_delay_seconds ?? 0) : "",
+  ).map(([delay, peers]) => {
+    const subject = `peers [${peers.map((peer) => peer.peer_id).join(", ")}]`;
+    return delay
+      ? `The rebuild delay of ${subject} ends in ${delay}.`
+      : `No node can take the replicas of ${subject}, because all others have those shards. Start them, or add a node.`;
+  });
+  for (const { collection_name, shard_number, state, waits_for } of overview.splits) {
+    const wait = waits_for ? `, and waits for ${waits_for}` : "";
+    sentences.push(`The split of ${collection_name} into ${shard_number} shards is ${state}${wait}.`);
+  }
   const { waitingCount, remainingBytes, bytesPerSecond } = estimateRemainder(overview);
   if (waitingCount > 0) sentences.push(`${formatCount(waitingCount, "transfer")} waiting.`);
   if (remainingBytes > 0) {
@@ -165,6 +182,19 @@ function describeProgress(overview) {
     sentences.push(`${formatBytes(remainingBytes)} left to copy: ${estimate}.`);
   }
   return sentences.join(" ");
+}
+
+/**
+ * @param {Overview} overview
+ * @param {Peer} peer
+ * @returns {boolean} Whether a running node lacks one of the shards of `peer`.
+ */
+function hasRebuildTarget({ nodes, shards }, peer) {
+  const targets = nodes.filter((node) => node.is_reachable && !node.is_draining);
+  return shards.some(
+    ({ peer_ids }) =>
+      peer_ids.includes(peer.peer_id) && targets.some((node) => !peer_ids.includes(node.peer_id)),
+  );
 }
 
 /**

@@ -32,7 +32,8 @@ async function fetchResponse(path) {
   if (response.ok) return response;
   if (response.status === 401) throw new AuthenticationError(apiKey ? "Invalid API key." : "");
   const envelope = await response.json().catch(() => null);
-  throw new Error(envelope?.status?.error ?? `/${path} returned status ${response.status}`);
+  const message = envelope?.status?.error ?? `/${path} returned status ${response.status}`;
+  throw response.status === 403 && apiKey ? new AuthenticationError(message) : new Error(message);
 }
 
 /** @returns {Promise<void>} */

@@ -25,8 +25,8 @@ mod writes;
 
 pub use grpc::serve_grpc;
 pub use monitoring::{
-    Event, EventLevel, EventLog, IntervalIndex, NodeMetrics, NodeStatus, RequestHistory,
-    RequestSample, SAMPLE_INTERVAL, get_unix_time, quote_name,
+    ClusterCounts, Event, EventLevel, EventLog, IntervalIndex, NodeMetrics, NodeStatus,
+    RequestHistory, RequestSample, SAMPLE_INTERVAL, get_unix_time, quote_name,
 };
 pub use rest::{dry_run, serve_rest};
 pub use server::{ApiKeys, Server, ServerOptions, TlsIdentity, read_pem_file};

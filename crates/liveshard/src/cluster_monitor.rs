@@ -94,7 +94,7 @@ pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>, max_version: 
             if let Some(previous_state) = &mut previous_state {
                 follow_splits(&map, previous_state);
             }
-            for event in list_changes(previous_state.as_ref().unwrap_or(&state), &state) {
+            for event in list_changes(&map, previous_state.as_ref().unwrap_or(&state), &state) {
                 tracing::info!(
                     map_version = map.version.0,
                     peer_id = event.peer_id.map(|id| id.0),
@@ -124,7 +124,7 @@ fn follow_splits(map: &ShardMap, state: &mut ClusterState) {
     }
 }
 
-fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event> {
+fn list_changes(map: &ShardMap, old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event> {
     let mut events = Vec::new();
     for (subject, old) in old_state {
         if !new_state.contains_key(subject) {
@@ -132,7 +132,10 @@ fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event
                 Subject::Node(_) => "left the cluster",
                 Subject::Collection(_) | Subject::Alias(_) => "was deleted",
                 Subject::Transfer(_) => "was retired",
-                Subject::Split(_) => "has ended",
+                Subject::Split(id) => match map.find_cancelled_split(*id) {
+                    Some(split) => &format!("was cancelled: {}", split.reason),
+                    None => "has ended",
+                },
                 Subject::CollectionHealth(_) => continue,
             };
             events.push(old.build_event(EventLevel::Info, state));

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use liveshard_api::{IntervalIndex, RequestSample, SAMPLE_INTERVAL, Server, get_unix_time};
+use liveshard_api::{
+    ClusterCounts, IntervalIndex, RequestSample, SAMPLE_INTERVAL, Server, get_unix_time,
+};
 use liveshard_model::{ClusterVersion, NodeId};
 use liveshard_node::Node;
 use liveshard_transport::{Rpc, TrafficClass, Transport};
@@ -24,6 +26,16 @@ impl Rpc for ListSamples {
     const NAME: &'static str = "node.list_request_samples";
     const CLASS: TrafficClass = TrafficClass::Query;
     type Response = Vec<RequestSample>;
+}
+
+/// Since protocol version 5.
+#[derive(Serialize, Deserialize)]
+struct ReadClusterCounts;
+
+impl Rpc for ReadClusterCounts {
+    const NAME: &'static str = "node.read_cluster_counts";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = ClusterCounts;
 }
 
 impl ListSamples {
@@ -59,6 +71,13 @@ pub async fn exchange_history(node: Arc<Node>, server: Arc<Server>) {
                 (transport.list_peers().into_iter()).filter(|&id| id != transport.get_node_id());
             let calls = peer_ids.map(async |node_id| {
                 let request = create_request(Some(node_id));
+                if request.first_index == 0
+                    && transport.get_peer_status(node_id).protocol_version
+                        >= Some(ClusterVersion::V5)
+                {
+                    let counts = timeout(CALL_TIMEOUT, transport.call(node_id, &ReadClusterCounts));
+                    server.history.inherit_counts(&counts.await.ok()?.ok()?);
+                }
                 let samples = timeout(CALL_TIMEOUT, transport.call(node_id, &request)).await;
                 Some((Some(node_id), samples.ok()?.ok()?))
             });
@@ -76,6 +95,10 @@ pub async fn exchange_history(node: Arc<Node>, server: Arc<Server>) {
 }
 
 fn register_handler(transport: &Transport, server: &Arc<Server>) {
+    let receiver = server.clone();
+    transport.register_handler(move |_, ReadClusterCounts| {
+        ready(receiver.history.read_cluster_counts())
+    });
     let server = server.clone();
     transport.register_handler(move |_, request: ListSamples| ready(request.read_samples(&server)));
 }

@@ -83,6 +83,23 @@ pub struct RequestSample {
     deletions: DeletionList,
 }
 
+/// The requests of all nodes, as one node has counted them. This is a peer message.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClusterCounts(BTreeMap<IntervalIndex, OperationCounts>);
+
+impl ClusterCounts {
+    /// Two nodes have counted the same requests, except for those that one has missed.
+    fn keep_larger_counts(&mut self, other: &BTreeMap<IntervalIndex, OperationCounts>) {
+        for (&index, other_counts) in other {
+            for (counts, other) in zip(self.0.entry(index).or_default(), other_counts) {
+                if other.request_count > counts.request_count {
+                    *counts = *other;
+                }
+            }
+        }
+    }
+}
+
 #[derive(Serialize)]
 pub(crate) struct HistoryReport {
     interval_seconds: u64,
@@ -110,6 +127,8 @@ struct State {
     own_samples: VecDeque<RequestSample>,
     cluster_deletions: DeletionList,
     cluster_counts: BTreeMap<IntervalIndex, OperationCounts>,
+    /// From the peers. Only these have the samples of processes that ended before this one started.
+    inherited_counts: ClusterCounts,
 }
 
 impl RequestHistory {
@@ -134,6 +153,7 @@ impl RequestHistory {
         });
         let retained_indexes = first_index..=interval_index + MAX_SKEW_INTERVAL_COUNT;
         (state.cluster_counts).retain(|index, _| retained_indexes.contains(index));
+        (state.inherited_counts.0).retain(|index, _| retained_indexes.contains(index));
     }
 
     /// Returns false if a deletion of that shape has been recorded since the last sample.
@@ -174,10 +194,22 @@ impl RequestHistory {
         }
     }
 
+    pub fn inherit_counts(&self, counts: &ClusterCounts) {
+        (self.0.lock().inherited_counts).keep_larger_counts(&counts.0);
+    }
+
+    pub fn read_cluster_counts(&self) -> ClusterCounts {
+        let state = self.0.lock();
+        let mut counts = state.inherited_counts.clone();
+        counts.keep_larger_counts(&state.cluster_counts);
+        counts
+    }
+
     pub(crate) fn build_report(&self) -> HistoryReport {
-        let (state, interval_seconds) = (self.0.lock(), SAMPLE_INTERVAL.as_secs());
+        let (cluster_counts, interval_seconds) =
+            (self.read_cluster_counts(), SAMPLE_INTERVAL.as_secs());
         let list_points = |operation_index: usize| {
-            let points = state.cluster_counts.iter().map(|(index, counts)| {
+            let points = cluster_counts.0.iter().map(|(index, counts)| {
                 let counts = &counts[operation_index];
                 let [p50_seconds, p99_seconds] =
                     [0.5, 0.99].map(|fraction| Some(counts.estimate_quantile(fraction)? as f32));

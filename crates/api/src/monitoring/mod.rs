@@ -21,7 +21,9 @@ pub(crate) use self::{
 };
 pub use self::{
     events::{Event, EventLevel, EventLog, quote_name},
-    history::{IntervalIndex, RequestHistory, RequestSample, SAMPLE_INTERVAL, get_unix_time},
+    history::{
+        ClusterCounts, IntervalIndex, RequestHistory, RequestSample, SAMPLE_INTERVAL, get_unix_time,
+    },
     node_metrics::{NodeMetrics, NodeStatus},
 };
 
