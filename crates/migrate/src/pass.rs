@@ -29,7 +29,7 @@ pub struct PassOptions {
     /// Name of the collection in liveshard [default: the same]
     #[arg(long, value_name = "NAME")]
     pub target_collection: Option<String>,
-    /// Number of shards, which cannot be changed later [default: that of the source]
+    /// Number of shards, which a split can only multiply [default: that of the source]
     #[arg(long, value_name = "COUNT")]
     shards: Option<u32>,
     /// Replicas per shard [default: that of the source, and at least 3]
