@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::{Error, GlobalShardId, MapVersion, NodeId, Result};
-use liveshard_replication::Replication;
+use liveshard_replication::{Group, Replication};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, ShardMap, WorkingReplicas, check_size_limits};
 use parking_lot::Mutex;
@@ -229,6 +229,13 @@ impl Cluster {
                  {METADATA_TIMEOUT:?}"
                 )
             })
+    }
+
+    /// Returns the running metadata replica of this node.
+    pub(crate) fn find_metadata_group(&self) -> Option<Group> {
+        let map = self.membership.store.load_received_map();
+        let member = map.metadata_group.find_member(self.get_node_id())?;
+        self.client.replication.find_group(member.replica_id)
     }
 
     pub fn is_node_reachable(&self, node_id: NodeId) -> bool {

@@ -57,22 +57,14 @@ impl Cluster {
             }
             let transfer_ids = cluster.list_awaited_cancellations();
             damages.extend(transfer_ids.into_iter().map(LogDamage::UncancelledTransfer));
-            if cluster.has_overwritten_metadata_log()
+            if (cluster.find_metadata_group())
+                .is_some_and(|group| group.get_status().has_overwritten_entries)
                 && (cluster.membership).supports_version(caller_id, ClusterVersion::V5)
             {
                 damages.push(LogDamage::OverwrittenMetadataLog);
             }
             std::future::ready(damages)
         });
-    }
-
-    fn has_overwritten_metadata_log(&self) -> bool {
-        (self
-            .load_map()
-            .metadata_group
-            .find_member(self.get_node_id()))
-        .and_then(|member| self.client.replication.find_group(member.replica_id))
-        .is_some_and(|group| group.get_status().has_overwritten_entries)
     }
 
     fn list_awaited_cancellations(&self) -> Vec<TransferId> {

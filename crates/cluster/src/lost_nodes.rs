@@ -399,14 +399,11 @@ impl Cluster {
     /// Whether the metadata replica waits for a voter while its disk may
     /// be old, for the responses of dead peers, or for the maps that replace its outdated log.
     fn needs_removal_evidence(&self) -> bool {
-        let map = self.membership.store.load_received_map();
-        (map.metadata_group.find_member(self.get_node_id()))
-            .and_then(|member| self.client.replication.find_group(member.replica_id))
-            .is_some_and(|group| {
-                (group.is_awaiting_voter() && !group.is_disk_current())
-                    || (self.client.replication.lacks_confirmations(&group)
-                        && self.has_reachable_voter_majority())
-                    || self.is_outdated_sole_voter()
-            })
+        self.find_metadata_group().is_some_and(|group| {
+            (group.is_awaiting_voter() && !group.is_disk_current())
+                || (self.client.replication.lacks_confirmations(&group)
+                    && self.has_reachable_voter_majority())
+                || self.is_outdated_sole_voter()
+        })
     }
 }

@@ -63,26 +63,30 @@ impl Replication {
 
     /// Returns the other nodes for whose reports passive replicas wait.
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
+        (self.list_groups().iter())
+            .flat_map(|group| self.list_nodes_awaited_by(group))
+            .collect()
+    }
+
+    /// Returns the part of `list_awaited_nodes` for which `group` waits.
+    pub fn list_nodes_awaited_by(&self, group: &Group) -> BTreeSet<NodeId> {
         let mut node_ids = BTreeSet::new();
-        for group in self.list_groups() {
-            let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
-            if self.lacks_confirmations_without(&group, is_removed) {
-                let context = &self.0.context;
-                node_ids.extend(
-                    (context.watermarks.list_unconfirmed_peers().into_iter()).filter(|&id| {
-                        context.transport.get_peer_status(id).is_down && !is_removed(id)
-                    }),
-                );
-            }
-            let (member, raft) = (group.0.member, &group.0.driver.lock().raft);
+        let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
+        if self.lacks_confirmations_without(group, is_removed) {
+            let context = &self.0.context;
             node_ids.extend(
-                raft.list_blocking_voters()
-                    .iter()
-                    .map(|voter| voter.node_id),
+                (context.watermarks.list_unconfirmed_peers().into_iter())
+                    .filter(|&id| context.transport.get_peer_status(id).is_down && !is_removed(id)),
             );
-            if raft.list_awaited_voters() == [member] {
-                node_ids.extend(self.list_unconfirmed_transfer_peers(member));
-            }
+        }
+        let (member, raft) = (group.0.member, &group.0.driver.lock().raft);
+        node_ids.extend(
+            raft.list_blocking_voters()
+                .iter()
+                .map(|voter| voter.node_id),
+        );
+        if raft.list_awaited_voters() == [member] {
+            node_ids.extend(self.list_unconfirmed_transfer_peers(member));
         }
         node_ids
     }

@@ -1,10 +1,14 @@
 //! Tells operators for which nodes restarted replicas wait (G8), and how to end each wait.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_model::{DiskWait, NodeId, Remedy};
+use liveshard_model::{ClusterVersion, DiskWait, NodeId, Remedy};
 use liveshard_shard_map::ShardMap;
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -32,6 +36,17 @@ impl Rpc for FetchAwaitedPeers {
     type Response = Vec<AwaitedPeer>;
 }
 
+/// Returns the nodes for which the metadata replica waits, unless it has accepted their removal. Since
+/// protocol version 5.
+#[derive(Serialize, Deserialize)]
+struct FetchMetadataWaits;
+
+impl Rpc for FetchMetadataWaits {
+    const NAME: &'static str = "cluster.fetch_metadata_waits";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = BTreeSet<NodeId>;
+}
+
 impl Membership {
     /// Needs no metadata quorum. Omits the nodes that do not answer, such as those that
     /// have not opened their WAL.
@@ -45,6 +60,20 @@ impl Membership {
             });
         join_all(calls).await.into_iter().flatten().collect()
     }
+
+    /// Returns the nodes for which the metadata replicas on `node_ids` wait.
+    async fn fetch_metadata_waits(&self, node_ids: Vec<NodeId>) -> BTreeSet<NodeId> {
+        let calls = (node_ids.into_iter())
+            .filter(|&node_id| self.supports_version(node_id, ClusterVersion::V5))
+            .map(|node_id| {
+                timeout(
+                    FETCH_TIMEOUT,
+                    self.transport.call(node_id, &FetchMetadataWaits),
+                )
+            });
+        let responses = join_all(calls).await.into_iter();
+        responses.flatten().flatten().flatten().collect()
+    }
 }
 
 impl Cluster {
@@ -52,6 +81,14 @@ impl Cluster {
         let cluster = self.clone();
         (self.membership.transport)
             .register_handler(move |_, FetchAwaitedPeers| cluster.clone().list_awaited_peers());
+        let cluster = self.clone();
+        (self.membership.transport).register_handler(move |_, FetchMetadataWaits| {
+            let mut node_ids = (cluster.find_metadata_group())
+                .map(|group| cluster.client.replication.list_nodes_awaited_by(&group))
+                .unwrap_or_default();
+            node_ids.retain(|&node_id| !cluster.removal_requests.has_accepted_request(node_id));
+            std::future::ready(node_ids)
+        });
     }
 
     async fn list_awaited_peers(self) -> Vec<AwaitedPeer> {
@@ -100,11 +137,15 @@ impl Cluster {
         if find_absent_majority(&[voter_ids.collect()], is_usable).is_none() {
             damaged_ids.remove(&LogDamage::OverwrittenMetadataLog);
         }
-        // A voter stops reporting a wait once it has accepted the removal. The other nodes wait for its
-        // commit, so the remaining waits of voters come first.
+        // No removal commits while the metadata replicas wait, so their waits come first. Of a voter of
+        // an earlier release, only the waits of all its replicas together are known.
+        let node_ids = waiting_ids.values().flatten().copied().unique().collect();
+        let blocking_ids = self.membership.fetch_metadata_waits(node_ids).await;
+        let is_blocking =
+            |peer: &_| matches!(peer, AwaitedPeer::Member(id) if blocking_ids.contains(id));
         let is_voter = |&node_id: &NodeId| map.metadata_group.find_member(node_id).is_some();
         let peer_waits = (waiting_ids.into_iter())
-            .sorted_by_key(|(_, node_ids)| !node_ids.iter().any(is_voter))
+            .sorted_by_key(|(peer, node_ids)| (!is_blocking(peer), !node_ids.iter().any(is_voter)))
             .map(|(peer, node_ids)| self.describe_wait(&map, risks.as_ref(), peer, node_ids));
         (damaged_ids.into_iter())
             .filter_map(|(damage, node_ids)| describe_damage(&map, damage, node_ids))

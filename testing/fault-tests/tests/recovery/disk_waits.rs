@@ -2,7 +2,9 @@
 
 use itertools::Itertools;
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
-use liveshard_model::{ClusterVersion, DiskWait, Error, OperatorService, Service};
+use liveshard_model::{
+    ClusterOperation, ClusterVersion, DiskWait, Error, OperatorService, Service,
+};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -303,5 +305,58 @@ fn first_command_is_not_the_removal_that_the_voters_have_accepted() {
         }
         sleep(5 * GUARANTEE_TIMEOUT).await;
         old_disk::write_key(&workload, &survivors[0]).await;
+    });
+}
+
+/// The shard replica of a voter keeps waiting for a lost node whose removal is pending.
+#[test]
+fn first_command_removes_the_peer_for_which_the_metadata_group_waits() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let hosts = cluster.list_hosts();
+        // The waits are otherwise sorted by peer id, so the founder gives up its vote.
+        let [non_voter_id, voter_id] = [0, 1].map(|index| hosts[index].get_node_id());
+        for operation in [
+            ClusterOperation::Drain {
+                peer_ids: [non_voter_id].into(),
+            },
+            ClusterOperation::CancelDrain {
+                peer_ids: [non_voter_id].into(),
+            },
+        ] {
+            let request =
+                hosts[3].run_request(async |node| node.run_operation(operation, false).await);
+            request.await.unwrap();
+            sleep(GUARANTEE_TIMEOUT).await;
+        }
+        let _workload = load_collection(&cluster, 4).await;
+        assert_eq!(
+            cluster
+                .load_latest_map()
+                .metadata_group
+                .find_member(non_voter_id),
+            None
+        );
+        sleep(GUARANTEE_TIMEOUT).await;
+        // Host 3 keeps its boot record, so its metadata replica needs no removal, and accepts none.
+        hosts[..3].iter().for_each(|host| host.machine.cut_power());
+        hosts[2..].iter().for_each(Host::restart_process);
+        for expected_id in [non_voter_id, voter_id] {
+            sleep(5 * GUARANTEE_TIMEOUT).await;
+            let command = lasting_outages::fetch_first_command(&hosts[3]).await;
+            assert_eq!(
+                command,
+                Some(format!("liveshard recover without-peer {expected_id}"))
+            );
+            let recovery = hosts[3]
+                .run_request(async move |node| node.recover_without_node(expected_id, true).await);
+            let result = recovery.await;
+            assert!(
+                matches!(result, Ok(()) | Err(Error::UnknownOutcome(_))),
+                "{result:?}"
+            );
+        }
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        assert_eq!(hosts[3].load_map().unwrap().nodes.len(), 2);
     });
 }
