@@ -20,12 +20,20 @@ const MAX_PLACEMENT_COUNT: usize = 4;
 
 impl Cluster {
     /// Applies the defaults of `request`, places the replicas and commits the collection. The
-    /// caller validates `name` and `request.vectors`.
-    pub async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()> {
+    /// caller validates `name` and `request.vectors`. `admit_placement` receives the nodes of each shard.
+    pub async fn create_collection<F: Future<Output = Result<()>>>(
+        &self,
+        name: &str,
+        request: CreateCollection,
+        admit_placement: impl Fn(Vec<Vec<NodeId>>) -> F,
+    ) -> Result<()> {
         let mut attempt_count = 0;
         loop {
             let nodes = self.load_map().nodes.clone();
             let command = self.plan_collection(name, request.clone()).await?;
+            if let Command::CreateCollection { placement, .. } = &command {
+                admit_placement(placement.clone()).await?;
+            }
             attempt_count += 1;
             match self.submit_command(command).await {
                 // A node of the placement may have been drained or removed.

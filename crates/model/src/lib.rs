@@ -82,7 +82,7 @@ pub use setting_text::*;
 pub use snapshot::*;
 pub use split::*;
 pub use strict_mode::*;
-pub use text_analysis::{AnalyzerVersion, TextAnalysis};
+pub use text_analysis::{AnalyzerVersion, TextAnalysis, get_dictionary_bytes};
 pub use validation::*;
 pub use vector::*;
 pub use vector_validation::*;

@@ -6,7 +6,10 @@
 use std::{
     borrow::Cow,
     collections::BTreeSet,
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{
+        Arc, LazyLock, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use charabia::{Script, Segment, normalizer::NormalizerOption};
@@ -177,6 +180,14 @@ pub(crate) fn has_arabic_script(text: &str) -> bool {
     (text.chars()).any(|character| Script::from(character) == Script::Arabic)
 }
 
+static IS_CHINESE_DICTIONARY_LOADED: AtomicBool = AtomicBool::new(false);
+
+/// Returns the memory of the dictionaries that the process has loaded. They are never freed.
+pub fn get_dictionary_bytes() -> u64 {
+    const CHINESE_DICTIONARY_BYTES: u64 = 70 << 20;
+    u64::from(IS_CHINESE_DICTIONARY_LOADED.load(Relaxed)) * CHINESE_DICTIONARY_BYTES
+}
+
 /// Returns the words that have a letter, in lowercase and without diacritics.
 pub(crate) fn segment_words<'a>(
     text: &'a str,
@@ -195,6 +206,11 @@ pub(crate) fn segment_words<'a>(
         chunk
             .segment_with_option(None, Some(languages))
             .normalize(&NORMALIZATION)
+    });
+    let tokens = tokens.inspect(|token| {
+        if token.script == Script::Cj && get_dictionary_bytes() == 0 {
+            IS_CHINESE_DICTIONARY_LOADED.store(true, Relaxed);
+        }
     });
     (tokens.map(|token| token.lemma)).filter(|word| word.chars().any(char::is_alphabetic))
 }

@@ -12,7 +12,10 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use liveshard_write::WriteCoordinator;
 
-use crate::{catalog::Catalog, readiness::ReadinessChecker, status::StatusReporter};
+use crate::{
+    catalog::Catalog, readiness::ReadinessChecker, replica_admission::ReplicaAdmission,
+    status::StatusReporter,
+};
 
 /// No other crate sees this type. Each component receives its dependencies in `start_components`.
 pub(crate) struct Components {
@@ -28,6 +31,7 @@ pub(crate) struct Components {
     pub snapshots: Arc<SnapshotCoordinator>,
     pub restores: Arc<RestoreCoordinator>,
     pub catalog: Catalog,
+    pub replica_admission: Arc<ReplicaAdmission>,
     pub status: Arc<StatusReporter>,
     pub readiness: ReadinessChecker,
 }

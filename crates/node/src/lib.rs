@@ -10,6 +10,7 @@ mod operator;
 mod queue_wait;
 mod read_classes;
 mod readiness;
+mod replica_admission;
 mod service;
 mod settings;
 mod snapshot_service;

@@ -76,7 +76,15 @@ impl Service for Node {
         let cluster_version = components.cluster.load_map().cluster_version;
         check_strict_mode_support(&request.tuning, cluster_version)?;
         request.adapt_to_version(cluster_version);
-        components.cluster.create_collection(name, request).await
+        let admit_placement = |placement| {
+            components
+                .replica_admission
+                .reserve_replicas(name, placement)
+        };
+        (components
+            .cluster
+            .create_collection(name, request, admit_placement))
+        .await
     }
 
     async fn update_collection(&self, name: &str, request: UpdateCollection) -> Result<()> {

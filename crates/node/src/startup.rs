@@ -30,6 +30,7 @@ use crate::{
     components::Components,
     disk_watchdog::DiskWatchdog,
     readiness::ReadinessChecker,
+    replica_admission::ReplicaAdmission,
     settings::apply_settings,
     space_monitor::SpaceMonitor,
     status::{StatusReporter, register_status_handlers},
@@ -251,6 +252,12 @@ pub(crate) async fn start_components(
             cluster: cluster.clone(),
             proposer,
         },
+        replica_admission: ReplicaAdmission::start(
+            runtime.clone(),
+            transport.clone(),
+            cluster.clone(),
+            reconciler.clone(),
+        ),
         readiness: ReadinessChecker {
             transport: transport.clone(),
             cluster: cluster.clone(),

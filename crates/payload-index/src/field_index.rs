@@ -1,6 +1,7 @@
 //! The index of one payload field over all rows of a replica.
 
 mod builder;
+mod resident_size;
 
 use std::sync::Arc;
 
@@ -46,21 +47,6 @@ pub struct FieldIndex {
 }
 
 impl FieldIndex {
-    /// `row_count` is the number of live rows. Keys without a fingerprint count as distinct.
-    pub fn estimate_resident_bytes(&self, row_count: usize) -> usize {
-        const LEAF_KEY_BYTES: usize = size_of::<Key>() + size_of::<u16>();
-        const KEY_LIST_OVERHEAD_BYTES: usize = 2 * size_of::<Arc<[Key]>>();
-        let pair_count = self.postings.get_pair_count();
-        let key_bytes = match self.fingerprints.get_pair_count() {
-            0 => pair_count * LEAF_KEY_BYTES,
-            key_count => key_count * (2 * LEAF_KEY_BYTES + size_of::<u64>()),
-        };
-        let further_key_count = pair_count.saturating_sub(self.populated_rows.len());
-        let key_list_bytes = further_key_count * size_of::<Key>()
-            + further_key_count.min(row_count) * KEY_LIST_OVERHEAD_BYTES;
-        row_count * size_of::<Key>() + pair_count * size_of::<Row>() + key_bytes + key_list_bytes
-    }
-
     pub fn new(field_type: FieldType) -> Self {
         Self {
             field_type,

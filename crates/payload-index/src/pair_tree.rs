@@ -9,7 +9,7 @@ mod prefetch;
 
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
-use liveshard_rows::{prefetch_reference_count, prefetch_slice};
+use liveshard_rows::{estimate_selected_bytes, prefetch_reference_count, prefetch_slice};
 
 use crate::field_values::Key;
 pub(crate) use prefetch::prefetch_lookups;
@@ -203,23 +203,54 @@ impl<V: Copy + Default + Ord> PairTree<V> {
     }
 
     /// Returns the key of the pair that has `rank` lower pairs.
-    pub fn find_key_at(&self, mut rank: usize) -> Option<Key> {
+    pub fn find_key_at(&self, rank: usize) -> Option<Key> {
+        Some(self.find_pair_at(rank)?.0)
+    }
+
+    /// Returns the pair that has `rank` lower pairs. The value is borrowed from its leaf.
+    pub fn find_pair_at(&self, mut rank: usize) -> Option<(Key, &V)> {
         match &*self.node {
-            Node::Leaf(leaf) => (rank < leaf.values.len()).then(|| {
-                leaf.keys[leaf
-                    .offsets
-                    .partition_point(|&offset| usize::from(offset) <= rank)
-                    - 1]
-            }),
+            Node::Leaf(leaf) => {
+                let value = leaf.values.get(rank)?;
+                let key_count =
+                    (leaf.offsets).partition_point(|&offset| usize::from(offset) <= rank);
+                Some((leaf.keys[key_count - 1], value))
+            }
             Node::Branch { children, .. } => {
                 for child in children {
                     if rank < child.pair_count {
-                        return child.find_key_at(rank);
+                        return child.find_pair_at(rank);
                     }
                     rank -= child.pair_count;
                 }
                 None
             }
+        }
+    }
+
+    /// Estimates the part of `total_bytes`, the size of this tree, whose leaves `other` does not share.
+    pub fn estimate_unshared_bytes(&self, other: &Self, total_bytes: usize) -> usize {
+        if Arc::ptr_eq(&self.node, &other.node) {
+            return 0;
+        }
+        estimate_selected_bytes(total_bytes, self.pair_count, |rank| {
+            let (key, value) = self
+                .find_pair_at(rank)
+                .expect("`rank` is below `pair_count`");
+            let other_values = other.find_leaf(key, *value).values.as_ptr_range();
+            !other_values.contains(&std::ptr::from_ref(value))
+        })
+    }
+
+    /// Returns the leaf in which the pair belongs.
+    fn find_leaf(&self, key: Key, value: V) -> &Leaf<V> {
+        match &*self.node {
+            Node::Leaf(leaf) => leaf,
+            Node::Branch {
+                separators,
+                children,
+            } => children[separators.partition_point(|separator| *separator <= (key, value))]
+                .find_leaf(key, value),
         }
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct Progress {
     pub condition: Condition,
     /// Whether entries are withheld to preserve the member's remaining disk space.
     pub is_paused: bool,
+    /// Whether the member gets one message at a time, because those to its node fill the leader's memory.
+    pub is_throttled: bool,
     /// The audits since the member last responded.
     pub silent_audit_count: u32,
     /// The commit index that the member has after all sent messages.
@@ -49,6 +51,7 @@ impl Progress {
             is_loading: false,
             condition: Condition::default(),
             is_paused: false,
+            is_throttled: false,
             silent_audit_count: 0,
             sent_commit_index: 0,
             in_flight: VecDeque::new(),
@@ -99,6 +102,7 @@ impl Progress {
         self.is_streaming
             && self.next_index <= log.get_last_index()
             && self.in_flight_bytes < self.get_window_bytes(log)
+            && (!self.is_throttled || self.in_flight.is_empty())
             && !self.is_loading
             && !self.is_paused
             && !self.condition.is_log_full

@@ -116,7 +116,8 @@ pub(crate) async fn read_shards_in_group<O: ReadOperation>(
             Err(StepError::Collection(error)) => return Err(error),
             Err(StepError::MemoryTimeout(node_id)) => {
                 let cause = format!(
-                    "other requests have kept the memory budget of peer {node_id} at its limit"
+                    "other requests, or writes to the points that this request reads, have kept the \
+                     memory budget of peer {node_id} at its limit"
                 );
                 memory_retry.prepare_retry(&cause).await?;
                 continue;

@@ -1,4 +1,4 @@
-//! Restarts a read whose part has given up its wait for memory, or whose repeated parts exceed the
+//! Restarts a read whose part has given up its wait for memory or its views, or whose repeated parts exceed the
 //! limit per request. See `journal/bugs/memory/circular-memory-waits.md` and `journal/bugs/memory/hedged-read-memory.md`.
 
 use std::time::Duration;

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, future::pending, stream::FuturesUnordered};
 use liveshard_cluster::Cluster;
 use liveshard_model::{CollectionId, Error, GlobalShardId, MapVersion, ShardId};
 use liveshard_query::GroupedViews;
@@ -23,7 +24,7 @@ use liveshard_transport::RpcError;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -34,6 +35,8 @@ use crate::{
 
 /// Longer than a failover. After it, the coordinator tries another replica.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A shorter read does not subscribe to the expiry of its views.
+const EXPIRY_SUBSCRIPTION_DELAY: Duration = Duration::from_millis(50);
 /// While no read is queued, one in this many yields, which reveals a backlog of tasks.
 const YIELD_INTERVAL_READ_COUNT: usize = 16;
 /// Each running exact search holds a large batch of vectors.
@@ -58,7 +61,8 @@ pub(crate) enum ReadRefusal {
     /// The node could serve the shards that are not listed.
     Shards(Vec<(ShardId, ReplicaFailure)>),
     Node(ReplicaFailure),
-    /// The coordinator must release the read's memory, and start it again.
+    /// The part has given up its wait for memory, or its views have expired. The coordinator must release
+    /// the read's memory, and start it again.
     MemoryTimeout,
 }
 
@@ -256,16 +260,31 @@ pub(crate) async fn run_operation<O: ReadOperation>(
     if request.map_version < minimum_version {
         return Err(ReadRefusal::StaleMap { minimum_version });
     }
-    let mut _permit = None;
-    if request.operation.is_exact_search() {
-        _permit = server.read_queue.admit_exact_search().await;
+    let read_views = async {
+        let mut _permit = None;
+        if request.operation.is_exact_search() {
+            _permit = server.read_queue.admit_exact_search().await;
+        }
+        server.runtime.pass_failpoint("node.read_views").await;
+        let stage =
+            (request.operation.get_pinned_node()).map_or(Stage::FirstRead, |_| Stage::LaterRead);
+        let _timer = server.runtime.start_stage(stage);
+        request.operation.read_views(&server.runtime, &views).await
+    };
+    tokio::select! {
+        biased;
+        output = read_views => Ok((output?, barrier_duration)),
+        () = wait_for_expiry(&views) => Err(ReadRefusal::MemoryTimeout),
     }
-    server.runtime.pass_failpoint("node.read_views").await;
-    let stage =
-        (request.operation.get_pinned_node()).map_or(Stage::FirstRead, |_| Stage::LaterRead);
-    let _timer = server.runtime.start_stage(stage);
-    let output = request.operation.read_views(&server.runtime, &views);
-    Ok((output.await?, barrier_duration))
+}
+
+/// It must not poll, because each poll of a read counts as its progress.
+async fn wait_for_expiry(views: &GroupedViews) {
+    sleep(EXPIRY_SUBSCRIPTION_DELAY).await;
+    let mut expiries = FuturesUnordered::from_iter(views.iter().map(|view| view.wait_for_expiry()));
+    if expiries.next().await.is_none() {
+        pending().await
+    }
 }
 
 async fn pass_read_barrier(

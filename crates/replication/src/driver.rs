@@ -13,6 +13,7 @@ use std::{
 
 use liveshard_model::{ClusterVersion, ReplicaId, ReplicaLag, SpaceLevel};
 use liveshard_raft::{Condition, Effect, Entry, LogId, LoggedConfiguration, Member, Message, Raft};
+use liveshard_transport::Message as _;
 use liveshard_wal::{WalError, WalSequence};
 use tokio::sync::oneshot;
 
@@ -25,6 +26,7 @@ use crate::{
     congestion::CongestionDetector,
     disk_space::RefusedAppend,
     lag::LagMonitor,
+    outbox::RaftBatch,
     restrictions::Restrictions,
     retention::Retention,
 };
@@ -231,6 +233,8 @@ impl Group {
         }
         let previous_commit_index = driver.raft.get_log().get_commit_index();
         let output = input(driver);
+        let transport = &self.0.context.transport;
+        (driver.raft).throttle_members(|node_id| transport.is_congested(node_id, RaftBatch::CLASS));
         let mut effects = std::mem::take(&mut driver.effects);
         effects.extend(driver.raft.take_effects());
         // Barriers must see a new term, commit index or configuration before anything else does.

@@ -6,6 +6,7 @@
 mod bitset;
 mod prefetch;
 mod row_set;
+mod sampling;
 mod shared_array;
 mod vectorization;
 
@@ -15,6 +16,7 @@ pub use prefetch::{
     prefetch_reference_count, prefetch_slice,
 };
 pub use row_set::RowSet;
+pub use sampling::estimate_selected_bytes;
 pub use shared_array::SharedArray;
 pub use vectorization::{
     Appender, extend_branchless, extend_in_blocks, retain_branchless, run_vectorized,

@@ -155,6 +155,23 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
         &mut Arc::make_mut(lower.get_or_insert_default()).0[leaf_index % FANOUT]
     }
 
+    /// Estimates the size of the leaves that `other` does not share, from up to `FANOUT` branches.
+    pub fn estimate_unshared_bytes(&self, other: &Self) -> usize {
+        let slot_count = self.root.count_lower_slots();
+        let stride = slot_count.div_ceil(FANOUT);
+        let leaf_counts = (stride / 2..slot_count).step_by(stride).map(|lower_index| {
+            let leaves = &self.root.get_lower_branch(lower_index)?.0;
+            let other_branch = other.root.get_lower_branch(lower_index);
+            let is_unshared = |&index: &usize| {
+                let other_leaf = other_branch.and_then(|branch| branch.0[index].as_ref());
+                (leaves[index].as_ref())
+                    .is_some_and(|leaf| other_leaf.is_none_or(|other| !Arc::ptr_eq(leaf, other)))
+            };
+            Some((0..FANOUT).filter(is_unshared).count())
+        });
+        leaf_counts.flatten().sum::<usize>() * stride * size_of::<[T; LEAF_LEN]>()
+    }
+
     /// The allocated leaves in ascending order, each with the index of its first element.
     pub fn iterate_leaves(&self) -> impl Iterator<Item = (u32, &[T; LEAF_LEN])> {
         (0..self.root.count_lower_slots())

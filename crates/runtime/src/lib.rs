@@ -42,7 +42,10 @@ pub use file_format::FileFormat;
 pub use host::{
     DiskLimits, ForegroundExecutor, MIN_HUGE_PAGE_MEMORY_BYTES, bind_listener, set_allocator_purge,
 };
-pub use memory_account::{MemoryAccount, MemoryCharge, MemoryConsumer, MemorySample, MemoryShare};
+pub use memory_account::{
+    MIN_REPLICA_BYTES, MemoryAccount, MemoryCharge, MemoryConsumer, MemorySample, MemoryShare,
+    ViewPressure,
+};
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use proportional_semaphore::ProportionalSemaphore;
 pub use quota::{QuotaAwareDisk, QuotaProbe};

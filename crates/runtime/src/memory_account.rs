@@ -28,6 +28,10 @@ const MAX_REPLICA_PART_COUNT: u64 = 42;
 const MAX_APPLIED_PART_COUNT: u64 = 46;
 /// Each `MemoryConsumer` may hold this much, and one part, whatever others have borrowed.
 const MIN_CONSUMER_BYTES: u64 = 8 << 20;
+/// What a replica with few points takes: its store, its Raft group, its tasks and its entries in the map.
+pub const MIN_REPLICA_BYTES: u64 = 112 << 10;
+/// This much of the overhead of all replicas is part of the process, and no share pays for it.
+const FREE_OVERHEAD_BYTES: u64 = 8 << 20;
 /// Less available memory than this, or than `MAX_SHORTAGE_BYTES`, is a shortage. Half of it is exhaustion.
 const SHORTAGE_PART_COUNT: u64 = 10;
 const MAX_SHORTAGE_BYTES: u64 = 512 << 20;
@@ -45,6 +49,8 @@ pub struct MemorySample {
     pub limit_bytes: u64,
     /// The growth of its anonymous memory since its start.
     pub allocated_bytes: u64,
+    /// The part of `allocated_bytes` that libraries hold for the dictionaries of tokenizers.
+    pub dictionary_bytes: u64,
 }
 
 /// A use of memory that has its own guaranteed size. The shares add up to the total.
@@ -77,6 +83,20 @@ pub enum MemoryConsumer {
     Deletions,
     /// The commands of parents that their children have not applied.
     SplitBacklogs,
+    /// The frames that wait for the sockets of peers.
+    SendQueues,
+    /// What reads and jobs keep of earlier states of replicas. `ViewPressure` replaces its limit.
+    SupersededViews,
+}
+
+/// Which of the reads that hold superseded views must release them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewPressure {
+    None,
+    /// All but the oldest of each replica.
+    Moderate,
+    /// All.
+    Severe,
 }
 
 impl MemoryShare {
@@ -133,6 +153,10 @@ pub struct MemoryAccount {
     /// Of the latest `MemorySample`.
     limit_bytes: AtomicU64,
     point_bytes: AtomicU64,
+    /// The sum of `MemoryCharge::overhead_bytes`. Beyond `FREE_OVERHEAD_BYTES`, it counts toward the points.
+    overhead_bytes: AtomicU64,
+    /// Counts toward the points.
+    dictionary_bytes: AtomicU64,
     /// A high estimate of the replicas that are being loaded.
     loading_bytes: AtomicU64,
     /// Includes `consumer_bytes`.
@@ -158,6 +182,8 @@ pub struct MemoryCharge {
     account: Arc<MemoryAccount>,
     kind: ChargeKind,
     byte_count: u64,
+    /// The memory of a replica that does not grow with its points. It is no part of `byte_count`.
+    overhead_bytes: u64,
 }
 
 impl MemoryAccount {
@@ -167,6 +193,8 @@ impl MemoryAccount {
             total_bytes: AtomicU64::new(0),
             limit_bytes: AtomicU64::new(u64::MAX),
             point_bytes: AtomicU64::new(0),
+            overhead_bytes: AtomicU64::new(0),
+            dictionary_bytes: AtomicU64::new(0),
             loading_bytes: AtomicU64::new(0),
             borrowed_bytes: AtomicU64::new(0),
             consumer_bytes: Default::default(),
@@ -180,6 +208,7 @@ impl MemoryAccount {
     /// Also adapts the total to a changed limit, as after the resize of a container.
     pub(crate) fn measure_available_bytes(&self) -> u64 {
         let sample = self.platform.measure_memory();
+        (self.dictionary_bytes).store(sample.dictionary_bytes, Relaxed);
         let is_resized = self.limit_bytes.swap(sample.limit_bytes, Relaxed) != sample.limit_bytes;
         let compute_total = |total_bytes: u64| {
             let total_bytes = match is_resized {
@@ -278,7 +307,19 @@ impl MemoryAccount {
     }
 
     pub fn get_point_bytes(&self) -> u64 {
-        self.point_bytes.load(Relaxed)
+        let overhead_bytes =
+            (self.overhead_bytes.load(Relaxed)).saturating_sub(FREE_OVERHEAD_BYTES);
+        self.point_bytes.load(Relaxed) + self.dictionary_bytes.load(Relaxed) + overhead_bytes
+    }
+
+    /// Returns how many further empty replicas fit within the limit of the points.
+    pub fn count_free_replicas(&self) -> u64 {
+        let free_bytes = (self.get_point_limit_bytes()).saturating_sub(self.get_point_bytes());
+        (free_bytes + self.get_free_overhead_bytes()) / MIN_REPLICA_BYTES
+    }
+
+    fn get_free_overhead_bytes(&self) -> u64 {
+        FREE_OVERHEAD_BYTES.saturating_sub(self.overhead_bytes.load(Relaxed))
     }
 
     pub fn get_borrowed_bytes(&self) -> u64 {
@@ -322,13 +363,22 @@ impl MemoryAccount {
         self.create_charge(ChargeKind::Points, 0)
     }
 
-    /// Charges the points of a replica that is yet to be loaded. The error is the number of bytes that would fit.
-    pub fn reserve_replica_bytes(self: &Arc<Self>, byte_count: u64) -> Result<MemoryCharge, u64> {
+    /// Charges the points of a replica that is yet to be loaded, and its overhead if it `is_new`. The error is
+    /// the number of bytes that would fit.
+    pub fn reserve_replica_bytes(
+        self: &Arc<Self>,
+        byte_count: u64,
+        is_new: bool,
+    ) -> Result<MemoryCharge, u64> {
         let free_bytes = (self.get_replica_limit_bytes()).saturating_sub(self.get_point_bytes());
-        let create_charge = || self.create_charge(ChargeKind::Points, byte_count);
-        (byte_count <= free_bytes)
-            .then(create_charge)
-            .ok_or(free_bytes)
+        let overhead_bytes = u64::from(is_new) * MIN_REPLICA_BYTES;
+        let counted_bytes = overhead_bytes.saturating_sub(self.get_free_overhead_bytes());
+        if byte_count.saturating_add(counted_bytes) > free_bytes {
+            return Err(free_bytes.saturating_sub(counted_bytes));
+        }
+        let mut charge = self.create_charge(ChargeKind::Points, byte_count);
+        charge.set_overhead_bytes(overhead_bytes);
+        Ok(charge)
     }
 
     pub fn get_consumer_bytes(&self, consumer: MemoryConsumer) -> u64 {
@@ -345,6 +395,22 @@ impl MemoryAccount {
             .saturating_sub(other_bytes)
             .min(quarter_bytes))
         .max(min_bytes)
+    }
+
+    /// Returns the pressure that `fraction` of the memory of all superseded views causes.
+    pub fn get_view_pressure(&self, fraction: f64) -> ViewPressure {
+        let view_bytes =
+            (self.get_consumer_bytes(MemoryConsumer::SupersededViews) as f64 * fraction) as u64;
+        let quarter_bytes = self.get_max_share_bytes(MemoryShare::Requests) / 4;
+        if view_bytes <= MIN_CONSUMER_BYTES.min(quarter_bytes) {
+            ViewPressure::None
+        } else if view_bytes > 3 * quarter_bytes || self.is_exhausted() {
+            ViewPressure::Severe
+        } else if view_bytes > 2 * quarter_bytes || self.was_memory_short() {
+            ViewPressure::Moderate
+        } else {
+            ViewPressure::None
+        }
     }
 
     /// Ignores the limit of `consumer`.
@@ -395,6 +461,7 @@ impl MemoryAccount {
             account: self.clone(),
             kind: ChargeKind::Borrowed,
             byte_count: compute_bytes(borrowed_bytes),
+            overhead_bytes: 0,
         }
     }
 
@@ -403,6 +470,7 @@ impl MemoryAccount {
             account: self.clone(),
             kind,
             byte_count: 0,
+            overhead_bytes: 0,
         };
         charge.set_byte_count(byte_count);
         charge
@@ -412,6 +480,15 @@ impl MemoryAccount {
 impl MemoryCharge {
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
+    }
+
+    /// Ignores all limits.
+    pub fn set_overhead_bytes(&mut self, byte_count: u64) {
+        let old_byte_count = std::mem::replace(&mut self.overhead_bytes, byte_count);
+        if byte_count != old_byte_count {
+            (self.account.overhead_bytes)
+                .fetch_add(byte_count.wrapping_sub(old_byte_count), Relaxed);
+        }
     }
 
     /// Ignores all limits.
@@ -433,5 +510,6 @@ impl MemoryCharge {
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
         self.set_byte_count(0);
+        self.set_overhead_bytes(0);
     }
 }

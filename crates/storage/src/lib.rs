@@ -35,6 +35,7 @@ mod store;
 mod store_files;
 mod store_transactions;
 mod store_writes;
+mod superseded_views;
 mod term_budget;
 mod transaction;
 mod vector_column;
@@ -43,7 +44,7 @@ mod write;
 
 pub use checkpoint::{
     Checkpoint, CheckpointReader, DECODED_SIZE_FACTOR, ImportMemory, MANIFEST_FILE_NAME, Manifest,
-    prepare_import, validate_import,
+    check_import_memory, prepare_import, validate_import,
 };
 pub use codebook_store::{CodebookStore, StoredCodebook};
 pub use context::{SpaceClaim, StorageContext};

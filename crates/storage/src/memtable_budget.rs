@@ -106,10 +106,6 @@ impl MemtableUsage {
         }
     }
 
-    pub fn get_used_bytes(&self) -> u64 {
-        self.used_bytes
-    }
-
     pub fn set_used_bytes(&mut self, used_bytes: u64) {
         let increase_bytes = used_bytes.wrapping_sub(self.used_bytes);
         let old_total_bytes = self.budget.used_bytes.fetch_add(increase_bytes, Relaxed);

@@ -4,7 +4,7 @@ use std::{ops::Bound, sync::Arc};
 
 use imbl::OrdMap;
 use liveshard_model::PointId;
-use liveshard_rows::{Row, RowSet, SharedArray, prefetch_address};
+use liveshard_rows::{Row, RowSet, SharedArray, estimate_selected_bytes, prefetch_address};
 use uuid::Uuid;
 
 const MAX_LEAF_LEN: usize = if cfg!(test) { 4 } else { 128 };
@@ -109,6 +109,26 @@ impl PointTable {
         for words in [&self.ids.low_words, &self.versions] {
             words.get(row).inspect(|&word| prefetch_address(word));
         }
+    }
+
+    /// The memory that `newer`, a later state of this table, does not share.
+    pub fn estimate_unshared_bytes(&self, newer: &Self) -> usize {
+        let (ids, row_count) = (&self.ids, self.live_rows.len());
+        // The last id of a vacant row selects a leaf as well as a live one.
+        let is_leaf_replaced = |row| {
+            let row = row as Row;
+            let id = (ids.low_words.get(row)).map_or(PointId::Integer(0), |_| ids.get_id(row));
+            !std::ptr::eq(self.find_leaf(id).1, newer.find_leaf(id).1)
+        };
+        estimate_selected_bytes(
+            row_count * size_of::<LeafEntry>(),
+            row_count,
+            is_leaf_replaced,
+        ) + ids.low_words.estimate_unshared_bytes(&newer.ids.low_words)
+            + ids
+                .high_words
+                .estimate_unshared_bytes(&newer.ids.high_words)
+            + self.versions.estimate_unshared_bytes(&newer.versions)
     }
 
     pub fn set_version(&mut self, row: Row, version: u64) {

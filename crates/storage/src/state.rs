@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::{
     PointWrite, StorageContext, View, checkpoint::CheckpointQueue, field_updates::FieldUpdate,
     memtable_budget::MemtableUsage, records::Layout, row_allocator::RowAllocator,
-    transaction::Mutation, view::FieldIndexes,
+    superseded_views::ViewTracker, transaction::Mutation, view::FieldIndexes,
 };
 
 pub(crate) const PAYLOAD_LOG_NUMBER: usize = 0;
@@ -36,10 +36,7 @@ pub(crate) struct State {
     pub checkpoints: CheckpointQueue,
     pub memtable_usage: MemtableUsage,
     pub point_memory: MemoryCharge,
-    /// The buffers that were flushed during a partial write, and that the published view still has.
-    retained_buffer_memory: MemoryCharge,
-    /// `View::get_buffered_bytes` before the partial write.
-    published_buffer_bytes: u64,
+    pub view_tracker: ViewTracker,
     /// While field indexes are being built: the rows whose changes they have not seen yet.
     pub payload_changes: Option<RoaringBitmap>,
     /// While a sparse segment is being built: the rows that have been removed since its start.
@@ -61,10 +58,12 @@ impl State {
         let vacant_bytes = view.estimate_vacant_bytes(row_allocator.get_row_capacity());
         let mut point_memory = account.create_point_memory();
         point_memory.set_byte_count(view.estimate_resident_bytes() + vacant_bytes);
+        point_memory.set_overhead_bytes(view.estimate_overhead_bytes());
+        let (view, mut view_tracker) = (Arc::new(view), ViewTracker::default());
+        view_tracker.track_view(&view);
         Self {
             point_memory,
-            retained_buffer_memory: account.borrow_bytes(0, 0),
-            published_buffer_bytes: 0,
+            view_tracker,
             row_allocator,
             checkpoints: CheckpointQueue::new(&context),
             memtable_usage: MemtableUsage::new(context.memtable_budget.clone()),
@@ -75,7 +74,7 @@ impl State {
             removed_sparse_rows: None,
             is_compaction_due: true,
             last_write_time: now,
-            view: Arc::new(view),
+            view,
             layouts,
             context,
         }
@@ -222,20 +221,11 @@ impl State {
         let resident_bytes = self.view.estimate_resident_bytes();
         let vacant_bytes = (self.view).estimate_vacant_bytes(self.row_allocator.get_row_capacity());
         (self.point_memory).set_byte_count(resident_bytes + vacant_bytes);
+        (self.point_memory).set_overhead_bytes(self.view.estimate_overhead_bytes());
         let row_count = self.view.get_live_rows().len() as u64;
         (self.checkpoints.table_space).update_reservation(row_count, resident_bytes);
-        let (buffered_bytes, mut retained_bytes) = (self.view.get_buffered_bytes(), 0);
-        if self.has_partial_write {
-            // Only the end of the write frees them, so it must not wait for them as for memtables.
-            let flushed_bytes =
-                (self.memtable_usage.get_used_bytes()).saturating_sub(buffered_bytes);
-            retained_bytes = (self.retained_buffer_memory.get_byte_count() + flushed_bytes)
-                .min(self.published_buffer_bytes);
-        } else {
-            self.published_buffer_bytes = buffered_bytes;
-        }
-        self.retained_buffer_memory.set_byte_count(retained_bytes);
-        self.memtable_usage.set_used_bytes(buffered_bytes);
+        (self.memtable_usage).set_used_bytes(self.view.get_buffered_bytes());
+        self.view_tracker.track_view(&self.view);
     }
 
     fn append_payload(&mut self, update: FieldUpdate) {

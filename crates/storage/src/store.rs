@@ -16,6 +16,7 @@ use crate::{
     checkpoint::load_replica,
     maintenance::{is_posting_merge_due, run_scheduler},
     replica::Replica,
+    superseded_views::monitor_superseded_views,
 };
 
 /// One replica in one directory. Dropping it cancels its background work and keeps its files.
@@ -65,9 +66,10 @@ impl ReplicaStore {
             )
             .await?;
         let cancellation = CancellationToken::new();
-        let maintenance = futures::future::join(
+        let maintenance = futures::future::join3(
             run_scheduler(replica.clone()),
             replica.directory.maintain_suspect_markers(),
+            monitor_superseded_views(replica.clone()),
         );
         runtime
             .spawn_task(cancellation.clone().run_until_cancelled_owned(maintenance))
@@ -101,6 +103,12 @@ impl ReplicaStore {
     /// The estimated memory of the points, as it is charged to the node's account.
     pub fn get_point_memory_bytes(&self) -> u64 {
         self.replica.state.lock().point_memory.get_byte_count()
+    }
+
+    /// The memory that a node reserves for a copy of this replica.
+    pub fn estimate_copy_memory(&self) -> u64 {
+        (self.get_checkpoint().get_manifest().estimate_point_memory())
+            .max(self.get_point_memory_bytes())
     }
 
     /// Level-triggered and cheap. Indexes outside `targets` are dropped, and missing ones are

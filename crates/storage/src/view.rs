@@ -13,6 +13,7 @@ use crate::{
     VectorColumn,
     point_table::PointTable,
     records::{ReadPriority, RecordLog},
+    superseded_views::Retention,
 };
 
 /// The indexes that background work builds. The default has none.
@@ -40,6 +41,8 @@ pub struct View {
     pub(crate) log_index: u64,
     /// The outdated rows of `field_indexes` wait for memory, so nothing may wait for them.
     pub(crate) lacks_term_memory: bool,
+    /// The last field, so that its charge ends after the memory of the others.
+    pub(crate) retention: Retention,
 }
 
 impl View {

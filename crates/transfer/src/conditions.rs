@@ -66,10 +66,7 @@ pub(crate) fn estimate_replica_memory(context: &Context) -> BTreeMap<GlobalShard
     let members = map.iter_node_members(context.cluster.get_node_id());
     let estimates =
         members.filter_map(|(_, shard, member)| match context.find_replica(shard.key) {
-            Some(replica) => {
-                let checkpoint = replica.get_store().get_checkpoint();
-                Some((shard.key, checkpoint.get_manifest().estimate_point_memory()))
-            }
+            Some(replica) => Some((shard.key, replica.get_store().estimate_copy_memory())),
             None => {
                 let staging = context.stagings.lock().get(&member.replica_id)?.clone();
                 (staging.get_progress().total_byte_count > 0).then_some((shard.key, 0))

@@ -183,18 +183,16 @@ impl Installer {
         let transfer_id = self.find_transfer_id();
         self.point_memory = None;
         // The shard may have grown while this voter was away. A running replica is charged already.
-        let byte_count = manifest.estimate_point_memory();
-        let charged_bytes =
-            (context.find_replica(self.target.global_shard_id)).map_or(0, |replica| {
-                let store = replica.get_store();
-                let local_bytes = store
-                    .get_checkpoint()
-                    .get_manifest()
-                    .estimate_point_memory();
-                local_bytes.max(store.get_point_memory_bytes())
-            });
-        let added_bytes = byte_count.saturating_sub(charged_bytes);
-        self.point_memory = Some(context.storage.reserve_point_bytes(added_bytes)?);
+        let byte_count =
+            (manifest.estimate_point_memory()).max(checkpoint.fetch_point_memory().await?);
+        let charged_bytes = (context.find_replica(self.target.global_shard_id))
+            .map(|replica| replica.get_store().estimate_copy_memory());
+        let added_bytes = byte_count.saturating_sub(charged_bytes.unwrap_or(0));
+        self.point_memory = Some(
+            context
+                .storage
+                .reserve_point_bytes(added_bytes, charged_bytes.is_none())?,
+        );
         tracing::info!(transfer_id, %source_id, log_index, size_bytes, "staging a checkpoint");
 
         let transfer_count = self.count_incoming_transfers().max(1);

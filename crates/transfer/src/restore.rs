@@ -11,7 +11,9 @@ use liveshard_model::{
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, Executor, MemoryCharge, SpacePurpose};
 use liveshard_shard_map::{Collection, FileLocation, Restore, Shard, ShardMap, SnapshotCommand};
-use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook, prepare_import};
+use liveshard_storage::{
+    Checkpoint, Manifest, ReplicaStore, StoredCodebook, check_import_memory, prepare_import,
+};
 use tokio::time::Instant;
 use tracing::Instrument;
 
@@ -239,10 +241,13 @@ impl RestoreInstaller {
     ) -> Result<(Manifest, Option<Arc<Checkpoint>>)> {
         let (context, contents) = (&self.context, &self.restore.contents);
         let Some(log) = (context.snapshot_sources.open_log(contents, self.shard_id)).await? else {
-            return Ok((self.validate_content(manifest, None).await?, None));
+            return Ok((
+                self.validate_content(manifest, None, resources).await?,
+                None,
+            ));
         };
         let hashes = log.logs.first().map(|log| log.hashes.clone());
-        let manifest = self.validate_content(manifest, hashes).await?;
+        let manifest = self.validate_content(manifest, hashes, resources).await?;
         let memory = &context.backup_store_permits.restore_memory;
         let _memory = memory
             .reserve_bytes(log.memory_bytes.max(DOWNLOAD_MEMORY_BYTES))
@@ -256,9 +261,8 @@ impl RestoreInstaller {
             .spawn_task_on(Executor::Bulk, replay.in_current_span()))
         .await?;
         let manifest = self
-            .validate_content(checkpoint.get_manifest().clone(), None)
+            .validate_content(checkpoint.get_manifest().clone(), None, resources)
             .await?;
-        resources.point_memory = Some(manifest.reserve_point_memory(&context.storage)?);
         Ok((manifest, Some(checkpoint)))
     }
 
@@ -278,22 +282,26 @@ impl RestoreInstaller {
         &self,
         manifest: Manifest,
         id_hashes: Option<RangeInclusive<u64>>,
+        resources: &mut Resources,
     ) -> Result<Manifest> {
         let (context, contents) = (&self.context, &self.restore.contents);
+        let (directory, point_memory) = (self.staging.get_directory(), &mut resources.point_memory);
         // The cluster's own replicas have written a published snapshot.
         if let FileLocation::Snapshot { id, .. } = &contents.location
             && (context.cluster.load_map().snapshots.get(id))
                 .is_some_and(|snapshot| snapshot.publication.is_some())
         {
+            check_import_memory(&context.storage, directory, &manifest, point_memory).await?;
             return Ok(manifest);
         }
         let (codebook_hashes, shard_count) = context.snapshot_sources.get_layout(contents)?;
         prepare_import(
             &context.storage,
-            self.staging.get_directory(),
+            directory,
             manifest,
             &codebook_hashes,
             id_hashes.unwrap_or_else(|| Shard::compute_hash_range(self.shard_id, shard_count)),
+            point_memory,
         )
         .await
     }

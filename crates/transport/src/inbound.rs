@@ -204,7 +204,7 @@ async fn serve_member(
 ) {
     let result = async {
         let (read_half, write_half) = class.split_inbound_connection(connection)?;
-        let (sender, writer) = create_send_queue(class);
+        let (sender, writer) = create_send_queue(shared.runtime.get_memory_account(), class);
         tokio::select! {
             biased;
             result = writer.write_frames(write_half) => result,
@@ -226,6 +226,8 @@ async fn dispatch_frames(
     let account = shared.runtime.get_memory_account().clone();
     let mut reader = reader.with_request_memory(RequestMemory::new(account, sender.clone()));
     loop {
+        // A peer that reads its responses slowly gets no further ones.
+        sender.wait_for_capacity().await;
         let (header, body) = reader.read_frame().await?;
         match header {
             Header::Message { method_id } => {

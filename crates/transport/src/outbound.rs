@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, future::poll_fn, io, sync::Arc, task::Poll, tim
 
 use bytes::Bytes;
 use liveshard_model::NodeId;
-use liveshard_runtime::Connection;
+use liveshard_runtime::{Connection, MemoryAccount};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::{
@@ -20,7 +20,7 @@ use crate::{
     handlers::Handlers,
     protocol::compute_method_id,
     send_queue::{FrameSender, FrameWriter, create_send_queue},
-    streams::{Backlog, StreamId, is_large_frame},
+    streams::{Backlog, FRAGMENT_BYTES, StreamId, is_large_frame},
 };
 
 /// Bounds the work of the task that serves a batch.
@@ -78,8 +78,12 @@ struct Calls {
 }
 
 impl OutboundConnection {
-    pub(crate) fn new(node_id: NodeId, class: TrafficClass) -> (Arc<Self>, FrameWriter) {
-        let (sender, writer) = create_send_queue(class);
+    pub(crate) fn new(
+        account: &Arc<MemoryAccount>,
+        node_id: NodeId,
+        class: TrafficClass,
+    ) -> (Arc<Self>, FrameWriter) {
+        let (sender, writer) = create_send_queue(account, class);
         let connection = Self {
             node_id,
             class,
@@ -93,6 +97,10 @@ impl OutboundConnection {
 
     pub(crate) fn get_backlog(&self) -> Backlog {
         self.sender.get_backlog()
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.sender.is_congested()
     }
 
     pub(crate) fn send_frame(&self, stream_id: Option<StreamId>, frame: Vec<u8>) {
@@ -153,19 +161,31 @@ impl OutboundConnection {
         request: &R,
         uses_streams: bool,
     ) -> Result<R::Response, RpcError> {
-        let call = self.start_call(request, uses_streams, None)?;
+        let mut call = self.register_call::<R>(None)?;
+        let frame = call.encode_request(request)?;
+        // A queued frame outlasts the cancellation of its call, and so the memory of its request.
+        if frame.len() > FRAGMENT_BYTES && self.is_congested() {
+            tokio::select! {
+                biased;
+                _ = &mut call.response => return Err(RpcError::Disconnected),
+                () = self.sender.wait_for_capacity() => {}
+            }
+        }
+        self.send_request(frame, uses_streams);
         Ok(call.receive_response().await?.0)
     }
 
     pub(crate) fn start_call<'a, R: Rpc>(
         &'a self,
         request: &R,
-        uses_streams: bool,
         group: Option<&'a CallGroup>,
     ) -> Result<PendingCall<'a>, RpcError> {
         let call = self.register_call::<R>(group)?;
-        let (method_id, call_id) = (compute_method_id(R::NAME), call.call_id);
-        let frame = encode_frame(&(Header::Request { method_id, call_id }, request))?;
+        self.send_request(call.encode_request(request)?, false);
+        Ok(call)
+    }
+
+    fn send_request(&self, frame: Vec<u8>, uses_streams: bool) {
         let is_streamed =
             uses_streams && is_large_frame(frame.len(), self.sender.get_queued_bytes());
         let size_class = frame.len().ilog2();
@@ -173,7 +193,6 @@ impl OutboundConnection {
             is_streamed.then_some(StreamId::Requests { size_class }),
             frame,
         );
-        Ok(call)
     }
 
     /// Like `start_call`, but the request waits for `send_queued_calls`, which `schedule_flush` arranges.
@@ -186,7 +205,7 @@ impl OutboundConnection {
         let frame = encode_frame(request)?;
         if frame.len() > MAX_BATCHED_REQUEST_BYTES {
             drop(frame);
-            return self.start_call(request, false, group);
+            return self.start_call(request, group);
         }
         let call = self.register_call::<R>(group)?;
         let request = BatchedRequest {
@@ -292,6 +311,11 @@ pub(crate) struct PendingCall<'a> {
 }
 
 impl PendingCall<'_> {
+    fn encode_request<R: Rpc>(&self, request: &R) -> Result<Vec<u8>, RpcError> {
+        let (method_id, call_id) = (compute_method_id(R::NAME), self.call_id);
+        encode_frame(&(Header::Request { method_id, call_id }, request))
+    }
+
     /// Also returns when the response arrived.
     pub(crate) async fn receive_response<T: DeserializeOwned>(
         mut self,

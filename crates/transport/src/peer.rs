@@ -245,7 +245,8 @@ impl Peer {
         {
             return connection.clone();
         }
-        let (connection, writer) = OutboundConnection::new(self.node_id, class);
+        let (connection, writer) =
+            OutboundConnection::new(shared.runtime.get_memory_account(), self.node_id, class);
         state.connections.insert(class, connection.clone());
         let (from, to) = (
             shared.get_identity().node_id,

@@ -10,27 +10,44 @@ use std::{
         Arc, OnceLock, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
+use bytes::Bytes;
 use futures::FutureExt;
-use liveshard_runtime::{Executor, WriteHalf};
+use liveshard_runtime::{Executor, MemoryAccount, MemoryCharge, MemoryConsumer, WriteHalf};
 use tokio::{
     io::{AsyncWriteExt, BufWriter},
     sync::{Mutex, mpsc},
+    time::sleep,
 };
 
 use crate::{
     TrafficClass,
-    streams::{Backlog, FRAGMENT_BYTES, StreamId, StreamQueues},
+    streams::{Backlog, CONGESTED_QUEUE_BYTES, FRAGMENT_BYTES, StreamId, StreamQueues},
 };
 
 /// A send queue that holds this much refuses further frames.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const CONSUMER: MemoryConsumer = MemoryConsumer::SendQueues;
 
 /// A frame with its stream, or the error of a direct write. An empty frame requests only a flush.
-type QueueItem = io::Result<(Option<StreamId>, Vec<u8>)>;
+type QueueItem = io::Result<(Option<StreamId>, QueuedFrame)>;
+
+struct QueuedFrame {
+    content: Vec<u8>,
+    _memory: MemoryCharge,
+}
+
+impl AsRef<[u8]> for QueuedFrame {
+    fn as_ref(&self) -> &[u8] {
+        &self.content
+    }
+}
 
 struct Shared {
+    account: Arc<MemoryAccount>,
     class: TrafficClass,
     queued_byte_count: AtomicUsize,
     /// The number of unsent frames of each stream of messages that has any.
@@ -52,9 +69,13 @@ impl Shared {
     }
 }
 
-pub(crate) fn create_send_queue(class: TrafficClass) -> (FrameSender, FrameWriter) {
+pub(crate) fn create_send_queue(
+    account: &Arc<MemoryAccount>,
+    class: TrafficClass,
+) -> (FrameSender, FrameWriter) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let shared = Arc::new(Shared {
+        account: account.clone(),
         class,
         queued_byte_count: AtomicUsize::new(0),
         message_counts: Default::default(),
@@ -76,6 +97,23 @@ pub(crate) struct FrameSender {
 impl FrameSender {
     pub(crate) fn is_full(&self) -> bool {
         self.get_queued_bytes() >= MAX_QUEUED_BYTES
+    }
+
+    /// Whether all queues of the node exceed their memory, and this one has a part in that. Its
+    /// producers must then wait. Heartbeats never do.
+    pub(crate) fn is_congested(&self) -> bool {
+        let account = &self.shared.account;
+        self.get_queued_bytes() > CONGESTED_QUEUE_BYTES
+            && self.shared.class != TrafficClass::Control
+            && account.get_consumer_bytes(CONSUMER) > account.get_consumer_limit_bytes(CONSUMER)
+    }
+
+    /// Also returns once the connection has closed.
+    pub(crate) async fn wait_for_capacity(&self) {
+        while self.is_congested() && !self.sender.is_closed() {
+            // Boxed, so that this rare path does not enlarge the future of every call.
+            Box::pin(sleep(CONGESTION_POLL_INTERVAL)).await;
+        }
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -104,6 +142,10 @@ impl FrameSender {
     pub(crate) fn queue_in_stream(&self, stream_id: Option<StreamId>, frame: Vec<u8>) {
         self.shared.add_to_message_count(stream_id, 1);
         (self.shared.queued_byte_count).fetch_add(frame.len(), Relaxed);
+        let frame = QueuedFrame {
+            _memory: (self.shared.account).charge_consumer(CONSUMER, frame.capacity() as u64),
+            content: frame,
+        };
         // The receiver is gone only if the connection has closed, which its owner handles.
         let _ = self.sender.send(Ok((stream_id, frame)));
     }
@@ -159,22 +201,22 @@ impl FrameWriter {
         // Fragments and other frames share a saturated link equally.
         let (mut streams, mut bytes_since_fragment) = (StreamQueues::default(), 0);
         loop {
-            let (frame, queued_bytes) = if (self.receiver.is_empty()
+            let (frame, queued_bytes, _memory) = if (self.receiver.is_empty()
                 || bytes_since_fragment >= FRAGMENT_BYTES)
                 && let Some(fragment) = streams.pop_fragment()
             {
                 bytes_since_fragment = 0;
                 shared.add_to_message_count(fragment.completed_stream_id, -1);
-                (fragment.frame, fragment.queued_bytes)
+                (fragment.frame, fragment.queued_bytes, None)
             } else {
                 match self.receiver.recv().await.transpose()? {
-                    Some((None, frame)) => {
-                        let byte_count = frame.len();
+                    Some((None, QueuedFrame { content, _memory })) => {
+                        let byte_count = content.len();
                         bytes_since_fragment += byte_count;
-                        (frame, byte_count)
+                        (content, byte_count, Some(_memory))
                     }
                     Some((Some(stream_id), frame)) => {
-                        streams.push_frame(stream_id, frame);
+                        streams.push_frame(stream_id, Bytes::from_owner(frame));
                         continue;
                     }
                     None => return Ok(()),

@@ -15,7 +15,7 @@ use crate::{
 
 pub(crate) const FRAGMENT_BYTES: usize = 64 << 10;
 /// With more queued bytes, smaller frames use streams too.
-const CONGESTED_QUEUE_BYTES: usize = 1 << 20;
+pub(crate) const CONGESTED_QUEUE_BYTES: usize = 1 << 20;
 const MIN_STREAMED_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,12 +69,12 @@ pub(crate) struct StreamQueues {
 }
 
 impl StreamQueues {
-    pub(crate) fn push_frame(&mut self, stream_id: StreamId, frame: Vec<u8>) {
+    pub(crate) fn push_frame(&mut self, stream_id: StreamId, frame: Bytes) {
         let queue = self.queues.entry(stream_id).or_default();
         if queue.is_empty() {
             self.schedule.push_back(stream_id);
         }
-        queue.push_back(Bytes::from(frame).slice(size_of::<u32>()..));
+        queue.push_back(frame.slice(size_of::<u32>()..));
     }
 
     pub(crate) fn pop_fragment(&mut self) -> Option<Fragment> {

@@ -9,7 +9,7 @@ use std::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use liveshard_model::{ClusterId, ClusterVersion, MapVersion, NodeId};
-use liveshard_runtime::{Executor, Runtime, Task};
+use liveshard_runtime::{Executor, MemoryConsumer, Runtime, Task};
 use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
 
@@ -36,6 +36,7 @@ use crate::{
     resolver::Resolver,
     route::maintain_route,
     slowness::OwnRoundTripTime,
+    streams::CONGESTED_QUEUE_BYTES,
 };
 
 /// One per node. Clones are cheap and share all state.
@@ -361,7 +362,7 @@ impl Transport {
             || runtime.get_cluster_version() < ClusterVersion::V4
             || scheduler.try_charge_frame(budget)
         {
-            connection.start_call(request, false, group)?
+            connection.start_call(request, group)?
         } else {
             let schedule_flush = || scheduler.schedule_flush(runtime, connection.clone(), budget);
             connection.queue_call(request, group, schedule_flush)?
@@ -446,6 +447,17 @@ impl Transport {
             peer.find_connection(class)
                 .map_or_else(Backlog::default, |connection| connection.get_backlog()),
         )
+    }
+
+    /// Whether the node's send queues exceed their memory, and that of `class` to `node_id` has a part in
+    /// that. Messages cannot wait, so their senders must limit them.
+    pub fn is_congested(&self, node_id: NodeId, class: TrafficClass) -> bool {
+        let account = self.0.runtime.get_memory_account();
+        // The first test takes no lock.
+        account.get_consumer_bytes(MemoryConsumer::SendQueues) > CONGESTED_QUEUE_BYTES as u64
+            && (self.0.get_peer(node_id))
+                .and_then(|peer| peer.find_connection(class))
+                .is_some_and(|connection| connection.is_congested())
     }
 
     /// Like `send_message`. `Backlog::add_message` decides whether there is a `stream_id`.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_runtime::MemoryConsumer;
@@ -195,6 +196,59 @@ fn large_request_is_refused_while_incomplete_ones_fill_their_memory() {
         assert_eq!(upload(BYTE_COUNT).await, Ok(BYTE_COUNT));
         assert_eq!(account.get_consumer_bytes(consumer), 0);
     });
+}
+
+/// The handler returns that many bytes.
+#[derive(Serialize, Deserialize)]
+struct Download(usize);
+
+impl Rpc for Download {
+    const NAME: &'static str = "test.download";
+    const CLASS: TrafficClass = Upload::CLASS;
+    type Response = Bytes;
+}
+
+/// The frames of cancelled calls stay queued, and no request is charged for them.
+#[test]
+fn cancelled_calls_on_a_slow_link_fill_no_more_than_the_memory_of_the_send_queues() {
+    const FRAME_BYTES: usize = 1 << 20;
+    for is_upload in [true, false] {
+        run_simulation(0, async |simulation| {
+            let caller = start_endpoint(simulation.add_node("a"), CALLER_ID).await;
+            let callee = start_endpoint(simulation.add_node("b"), CALLEE_ID).await;
+            (callee.transport).register_handler(async |_, Upload(bytes)| bytes.len());
+            (callee.transport).register_handler(async |_, Download(len)| vec![0; len].into());
+            sleep(ONE_SECOND).await;
+            let sender = if is_upload {
+                &caller.node
+            } else {
+                &callee.node
+            };
+            sender.set_memory_limit_bytes(64 << 20);
+            (simulation.get_network()).set_bandwidth(sender, Some(4 << 20));
+            let send_request = async || match is_upload {
+                true => {
+                    (caller
+                        .transport
+                        .call(CALLEE_ID, &Upload(vec![0; FRAME_BYTES])))
+                    .await
+                }
+                false => (caller
+                    .transport
+                    .call(CALLEE_ID, &Download(FRAME_BYTES))
+                    .await)
+                    .map(|bytes| bytes.len()),
+            };
+            let (account, mut max_bytes) = (sender.get_runtime().get_memory_account().clone(), 0);
+            for _ in 0..40 {
+                timeout(ONE_SECOND / 50, send_request()).await.unwrap_err();
+                max_bytes = max_bytes.max(account.get_consumer_bytes(MemoryConsumer::SendQueues));
+            }
+            assert!((8 << 20..14 << 20).contains(&max_bytes), "{max_bytes}");
+            (simulation.get_network()).set_bandwidth(sender, None);
+            assert_eq!(send_request().await, Ok(FRAME_BYTES));
+        });
+    }
 }
 
 #[test]

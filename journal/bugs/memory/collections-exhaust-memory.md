@@ -1,11 +1,30 @@
-# Many collections end a node at every start
+# Many collections ended a node at every start
 
-**Open. Found by** an independent, model-run test of the memory account. Release 0.4.0 has it too.
+**Found by** an independent, model-run test of the memory account. Release 0.4.0 has it too.
 
 **How it showed.** 333 collections of 8 shards and 20 points each were all created on a node of 256 MiB. The kernel killed it, and again at 3 of 3 starts.
 
-**Cause,** from reading. A nearly empty replica takes about 85 KiB, but only rows are charged. The backstop admits administration requests.
+**Cause.** Only rows were charged, and the backstop admits administration requests. A debug build took these KiB per replica, in single runs:
 
-**Not yet tried.** Charge a constant per replica to the points, and refuse a creation whose nodes are full.
+| Collections | Empty | 5 points and 4 indexes | Peak of a restart | Charged before |
+| --- | --- | --- | --- | --- |
+| 16 of 64 shards | 64 | 114 | 218 | 1.6 |
+| 8 of 64 shards, on three nodes | 71 | 113 | 260 | 1.6 |
+| 8 of 64 shards, with 9 vectors | 71 | 182 | 382 | 5.0 |
+| 300 of 1 shard | 96 | 151 | 540 | 1.6 |
 
-**Test.** `memory/collections_exhaust_memory.py`, an expected failure.
+The peaks include about 40 MiB of program text.
+
+**Fix.** A replica counts toward the points with 112 KiB, and 6 KiB per vector and index that has a row. The first 8 MiB of that are free:
+a first version without them made the simulated nodes of 1 MiB refuse their collections and points. Before it commits a collection, the coordinator
+asks each node of the placement to reserve its replicas within the limit of the points, and answers 507 if one refuses.
+
+A test of the charges alone would not do. A creation returns before its replicas are open, and concurrent ones would all pass. So a node counts
+a replica by its reservation, then by its map, and then by its charge.
+
+**Cost.** A creation takes one more round trip, of at most 500 ms. A node with over 70 replicas that is at the limit of its points refuses every collection that is placed on it, because the
+placement ignores memory. A refused creation keeps its reservations on other nodes for 10 s, and a replica counts twice while it opens.
+
+**Limits.** A node that does not answer in time refuses nothing. Below cluster version 5, only the coordinator checks its memory.
+
+**Tests.** `collections_are_refused_once_their_replicas_do_not_fit_on_a_peer` and `memory/collections_exhaust_memory.py`.

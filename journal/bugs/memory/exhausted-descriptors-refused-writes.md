@@ -6,6 +6,7 @@
 
 **Cause.** `read_memory_sample` reported no available memory whenever it could not open `/proc/meminfo`, and the [backstop](../../decisions/memory-backstop.md) then refused writes.
 
-**Fix.** It returns the last complete sample instead. The backstop sees no growth while the descriptors remain exhausted. A cgroup's file that cannot be opened still counts as having no limit in that sample.
+**Fix.** It returns the last complete sample instead. The backstop sees no growth while the descriptors remain exhausted. So does a failed read of a cgroup's file, which counted as no limit, or as no usage.
+Only a missing or forbidden file is still taken as empty.
 
-**Test.** The one above, unchanged.
+**Tests.** The one above, unchanged, and `unreadable_file_fails_the_sample`.

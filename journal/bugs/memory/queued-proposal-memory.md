@@ -23,7 +23,7 @@ the first run, which got 503 for a reason that was not recorded.
 Each retry sends its command again. An update is decoded on the leader before its queue instead of after it. Below cluster version 5 the refusal
 does not name the limit.
 
-**Not fixed.** A send queue may hold 256 MiB per peer. Its frames are charged by their requests, but outlast a cancelled one.
+The [send queues](send-queue-memory.md) were bounded later.
 
 **Tests.** `leader_refuses_the_proposals_that_exceed_its_memory`, `large_request_is_refused_while_incomplete_ones_fill_their_memory` and
 `payload_updates_wait_for_flushes_before_their_commit`.

@@ -1,14 +1,16 @@
-# Slow reads beside overwrites end a node
+# Slow reads beside overwrites ended a node
 
-**Open. Found by** an independent, model-run test of the memory account. Release 0.4.0 has it too.
+**Found by** an independent, model-run test of the memory account. Release 0.4.0 has it too.
 
 **How it showed.** A green node of 512 MiB had points at 75% of their limit. Two clients overwrote random points while up to eight counted by an
 unindexed field, and the kernel killed it within 8 s in 3 of 3 runs. It survived without the reads (478 MiB), without the writes (330 MiB), and at
 1,900 points/s. A node of 1,536 MiB rose from 566 to 1,478 MiB. Searches with a `limit` of 10,000 during indexing killed nodes of up to 1 GiB.
 
-**Cause,** from reading. A read holds its `View`. Scattered writes meanwhile copy most nodes of the copy-on-write trees and arrays, and
-`State::update_memory_usage` charges only the current view. Writes that the backstop has admitted still copy.
+**Cause.** A read holds its `View`. Scattered writes meanwhile copy most nodes of the copy-on-write trees and arrays, and
+`State::update_memory_usage` charged only the current view. Writes that the backstop had admitted still copied.
 
-**Not yet tried.** Charge the bytes that writes copy while an older view exists. Beyond a limit, delay writes or retry the oldest read.
+**Fix.** A superseded view owns a charge for what it does not share with its successor. If those charges exceed their memory, views expire, and
+their reads start again. The [decision](../../decisions/superseded-views.md) has the other designs and the costs.
 
-**Test.** `memory/reads_beside_overwrites.py`, an expected failure.
+**Tests.** `superseded_view_is_charged_with_the_memory_that_its_drop_frees`, `slow_reads_beside_overwrites_restart_until_their_views_fit` and
+`memory/reads_beside_overwrites.py`.

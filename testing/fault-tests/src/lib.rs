@@ -38,7 +38,9 @@ pub use cluster::{
 };
 pub use host::Host;
 pub use link_failure::LinkFailure;
-pub use points::{create_collection_request, create_point, create_write_request};
+pub use points::{
+    create_collection_request, create_point, create_point_with_values, create_write_request,
+};
 pub use random::{RunSummary, run_random_faults};
 pub use vector_kinds::{
     create_complete_query, create_name_change, create_stored_vector, list_vector_kinds,

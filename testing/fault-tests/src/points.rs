@@ -27,6 +27,15 @@ pub fn create_point(key: Key, upsert_id: WriteId) -> Point {
     }
 }
 
+/// Its field `values` has 30 integers that no other point has. Their index takes twice the size of its files.
+pub fn create_point_with_values(key: Key) -> Point {
+    let values = Vec::from_iter(30 * key..30 * (key + 1));
+    Point {
+        payload: Payload::from_object(&JsonObject::from_iter([("values".into(), values.into())])),
+        ..create_point(key, 0)
+    }
+}
+
 pub(crate) fn create_vector(key: Key, upsert_id: WriteId) -> Vector {
     let bytes: [u8; DIMENSION] = PointId::Integer(key << 32 ^ upsert_id)
         .compute_hash()

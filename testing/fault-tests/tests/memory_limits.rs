@@ -6,7 +6,7 @@ use std::{ops::Range, sync::Arc};
 use futures::future::{join, join_all};
 use liveshard_fault_tests::{
     Host, TestCluster, assert_error_contains, create_collection_request, create_point,
-    create_write_request,
+    create_point_with_values, create_write_request,
 };
 use liveshard_history::Write;
 use liveshard_model::*;
@@ -311,5 +311,121 @@ fn leader_with_exhausted_memory_accepts_only_deletions() {
         assert_eq!(count_points(&host).await, Ok(9));
         host.machine.set_available_memory_bytes(LARGE_BYTES);
         upsert_points(&host, 0..1).await.unwrap();
+    });
+}
+
+async fn create_value_index(host: &Host) {
+    let schema = Some(FieldSchema {
+        field_type: FieldType::Integer,
+        tuning: Payload::default(),
+    });
+    let key = "values".parse().unwrap();
+    (host.run_request(async |node| node.set_payload_index(NAME, key, schema).await))
+        .await
+        .unwrap();
+}
+
+async fn upsert_values(host: &Host, keys: impl Iterator<Item = u64>) {
+    let request = WriteRequest::Upsert(keys.map(create_point_with_values).collect());
+    write_points(host, request).await.unwrap();
+}
+
+#[test]
+fn slow_reads_beside_overwrites_restart_until_their_views_fit() {
+    const MEMORY_BYTES: u64 = 32 << 20;
+    const POINT_COUNT: u64 = 10_000;
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, &[MEMORY_BYTES], 64 << 20).await;
+        let (host, account) = (cluster.get_host(0), get_account(&cluster.get_host(0)));
+        create_value_index(&host).await;
+        for key in (0..POINT_COUNT).step_by(1_000) {
+            upsert_values(&host, key..key + 1_000).await;
+        }
+        sleep(Duration::from_secs(30)).await;
+        let failpoint = (host.machine.get_failpoints()).hold_failpoint("node.read_views");
+        let get_view_bytes = || account.get_consumer_bytes(MemoryConsumer::SupersededViews);
+        let read_points = async |index| {
+            sleep(Duration::from_secs(index)).await;
+            count_points(&host).await
+        };
+        // Each write copies most of the index, and each read holds another view.
+        let overwrite_points = async {
+            let mut view_sizes = Vec::new();
+            for index in 0..8 {
+                sleep(Duration::from_millis(100)).await;
+                upsert_values(&host, (index..POINT_COUNT).step_by(20)).await;
+                sleep(Duration::from_millis(900)).await;
+                view_sizes.push(get_view_bytes());
+            }
+            let restart_count = failpoint.get_hit_count() - 8;
+            drop(failpoint);
+            (view_sizes, restart_count)
+        };
+        let (counts, (view_sizes, restart_count)) =
+            join(join_all((0..8).map(read_points)), overwrite_points).await;
+        assert_eq!(counts, vec![Ok(POINT_COUNT); 8]);
+        let expected_range = MEMORY_BYTES / 16..MEMORY_BYTES / 4;
+        assert!(
+            view_sizes.iter().all(|size| expected_range.contains(size)),
+            "{view_sizes:?}"
+        );
+        assert!(restart_count > 0);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(get_view_bytes(), 0);
+    });
+}
+
+#[test]
+fn collections_are_refused_once_their_replicas_do_not_fit_on_a_peer() {
+    const MEMORY_BYTES: u64 = 32 << 20;
+    for is_concurrent in [false, true] {
+        run_simulation(1, async |simulation| {
+            let cluster = start_cluster(&simulation, &[LARGE_BYTES, MEMORY_BYTES], 64 << 20).await;
+            let (host, account) = (cluster.get_host(0), get_account(&cluster.get_host(1)));
+            let create_collection = |index| {
+                let (name, request) = (format!("tenant{index}"), create_collection_request(36, 2));
+                host.run_request(async move |node| node.create_collection(&name, request).await)
+            };
+            let mut results = Vec::new();
+            for indexes in Vec::from_iter(0..10).chunks(if is_concurrent { 10 } else { 1 }) {
+                results.extend(join_all(indexes.iter().copied().map(create_collection)).await);
+            }
+            let created_index = results.iter().position(Result::is_ok).unwrap();
+            results.retain(Result::is_err);
+            // A replica counts twice while it opens.
+            assert!((4..=5).contains(&results.len()), "{results:?}");
+            assert_error_contains(results.remove(0), "whose memory has room for");
+            cluster.wait_for_convergence().await;
+            assert!(account.get_point_bytes() > MEMORY_BYTES / 4 && !account.is_full());
+            assert_error_contains(create_collection(created_index).await, "already exists");
+
+            let name = format!("tenant{created_index}");
+            let deletion =
+                host.run_request(async move |node| node.delete_collection(&name, false).await);
+            deletion.await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            create_collection(10).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn voter_copies_no_checkpoint_whose_indexes_exceed_its_memory_but_not_their_files() {
+    const MEMORY_BYTES: u64 = 16 << 20;
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, &[LARGE_BYTES; 3], 1 << 20).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        create_value_index(&hosts[0]).await;
+        hosts[2].machine.set_memory_limit_bytes(MEMORY_BYTES);
+        hosts[2].machine.kill_process();
+        for key in (0..20_000).step_by(1_000) {
+            upsert_values(&hosts[0], key..key + 1_000).await;
+        }
+        sleep(Duration::from_secs(30)).await;
+        hosts[2].restart_process();
+        sleep(Duration::from_secs(60)).await;
+        let point_bytes = get_account(&hosts[2]).get_point_bytes();
+        assert!(get_account(&hosts[0]).get_point_bytes() > MEMORY_BYTES);
+        assert!(point_bytes < MEMORY_BYTES / 2, "{point_bytes}");
     });
 }

@@ -462,9 +462,19 @@ fn replica_does_not_move_to_a_node_without_memory_for_its_points() {
             from_node_id: source.get_node_id(),
             to_node_id: target.get_node_id(),
         };
-        let request = source
-            .run_request(async move |node| node.change_shard(NAME, ShardId(0), operation).await);
-        request.await.unwrap();
+        let move_shard = || {
+            source
+                .run_request(async move |node| node.change_shard(NAME, ShardId(0), operation).await)
+        };
+        assert_error_contains(move_shard().await, "bytes of memory");
+
+        // The target itself must refuse a move that the planner has accepted.
+        target.machine.set_available_memory_bytes(1 << 30);
+        let failpoint = (target.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        sleep(Duration::from_secs(5)).await;
+        move_shard().await.unwrap();
+        target.machine.set_memory_limit_bytes(SMALL_MEMORY_BYTES);
+        drop(failpoint);
         sleep(Duration::from_secs(60)).await;
         let shard = cluster.get_collection(NAME).shards[0].clone();
         assert!(shard.transfer.is_none());

@@ -278,6 +278,7 @@ impl Platform for SimulatedPlatform {
             available_bytes: limit_bytes.min(*self.machine.available_memory_bytes.lock()),
             limit_bytes,
             allocated_bytes: 0,
+            dictionary_bytes: 0,
         }
     }
 

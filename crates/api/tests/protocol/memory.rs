@@ -67,6 +67,7 @@ impl Platform for TestPlatform {
             available_bytes: self.available_bytes.load(Relaxed),
             limit_bytes: u64::MAX,
             allocated_bytes: 0,
+            dictionary_bytes: 0,
         }
     }
 

@@ -60,9 +60,11 @@ fn a_failing_rebuild_is_retried_with_exponential_backoff() {
             shard_count: Some(1),
             ..create_request()
         };
-        host.run_request(
-            |cluster| async move { cluster.create_collection("products", request).await },
-        )
+        host.run_request(|cluster| async move {
+            cluster
+                .create_collection("products", request, async |_| Ok(()))
+                .await
+        })
         .await
         .unwrap();
         let global_shard_id = host.load_map().iter_shards().next().unwrap().key;

@@ -114,7 +114,9 @@ impl Host {
 
     pub async fn create_collection(&self, name: &'static str) -> Result<()> {
         self.run_request(|cluster| async move {
-            cluster.create_collection(name, create_request()).await
+            cluster
+                .create_collection(name, create_request(), async |_| Ok(()))
+                .await
         })
         .await
     }

@@ -34,7 +34,9 @@ async fn run_client(cluster: Cluster, step_index: usize, outcomes: Arc<Mutex<Out
             "collection-{step_index}-{}-{request_index}",
             cluster.get_node_id()
         );
-        let outcome = cluster.create_collection(&name, create_request()).await;
+        let outcome = cluster
+            .create_collection(&name, create_request(), async |_| Ok(()))
+            .await;
         outcomes.lock().insert(name, outcome);
         let earlier_outcomes = outcomes.lock().clone();
         if let Ok(map) = cluster.read_linearizable_map().await {

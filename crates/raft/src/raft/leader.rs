@@ -1,6 +1,6 @@
 //! Appending, replicating and committing entries.
 
-use liveshard_model::TransferId;
+use liveshard_model::{NodeId, TransferId};
 
 use super::{Effect, MAX_SILENT_AUDIT_COUNT, Raft, Rejection, handover::Handover};
 use crate::{Body, Entry, LogId, MAX_APPEND_BYTES, Member, Message, Payload, progress::Progress};
@@ -50,6 +50,15 @@ impl Raft {
         {
             let append = progress.build_append(&self.log, entries, self.replicated_index);
             self.send_message(to, Body::Append(append));
+        }
+    }
+
+    /// A member on a node that `is_congested` gets one message at a time, and an entry above
+    /// [`MAX_APPEND_BYTES`] only through [`Effect::LoadEntries`], which the driver can delay.
+    pub fn throttle_members(&mut self, is_congested: impl Fn(NodeId) -> bool) {
+        for progress in (self.leadership.iter_mut()).flat_map(|leadership| &mut leadership.progress)
+        {
+            progress.is_throttled = is_congested(progress.member.node_id);
         }
     }
 
@@ -255,7 +264,9 @@ impl Raft {
             while progress.can_send_entries(log) {
                 let indexes = progress.next_index..log.get_last_index() + 1;
                 let entries = log.get_cached_entries(indexes.clone(), MAX_APPEND_BYTES);
-                progress.is_loading = entries.is_empty();
+                progress.is_loading = entries.last().is_none_or(|entry| {
+                    progress.is_throttled && entry.get_byte_count() > MAX_APPEND_BYTES
+                });
                 self.effects.push(match progress.is_loading {
                     true => Effect::LoadEntries { to, indexes },
                     false => build_effect(progress, entries),

@@ -1,12 +1,13 @@
 //! The memory that the process can still allocate.
 
 use std::{
-    fs,
+    fs, io,
     path::Path,
     sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
+use liveshard_model::get_dictionary_bytes;
 use parking_lot::Mutex;
 use procfs::{
     Current, Meminfo, ProcessCGroup,
@@ -61,36 +62,44 @@ pub(super) fn run_and_release_memory(job: impl FnOnce()) {
     }
 }
 
-/// Returns the last complete sample if `/proc` cannot be read, as while all file descriptors are in
-/// use. Without one, no memory is then available.
+/// Returns the last complete sample if a file of `/proc` or of a cgroup cannot be read, as while all
+/// file descriptors are in use. Without such a sample and `/proc`, no memory is available.
 pub(super) fn read_memory_sample() -> MemorySample {
     let machine_bytes = Meminfo::current().ok().and_then(|info| info.mem_available);
-    let statistics = fs::read_to_string("/proc/spl/kstat/zfs/arcstats").unwrap_or_default();
-    let machine_bytes = machine_bytes.map(|bytes| bytes + compute_evictable_arc_bytes(&statistics));
+    let statistics = read_optional_file(Path::new("/proc/spl/kstat/zfs/arcstats"));
+    let arc_bytes = statistics.as_deref().map_or(0, compute_evictable_arc_bytes);
     let process = Process::myself().ok();
     let pages = process.as_ref().and_then(|process| process.statm().ok());
     let cgroups = process.and_then(|process| process.cgroups().ok());
-    let is_complete = machine_bytes.is_some() && pages.is_some() && cgroups.is_some();
-    if !is_complete && let Some(sample) = *LAST_COMPLETE_SAMPLE.lock() {
-        return sample;
-    }
+    let mut is_complete =
+        machine_bytes.is_some() && statistics.is_ok() && pages.is_some() && cgroups.is_some();
     let page_count = pages.map_or(0, |pages| pages.resident.saturating_sub(pages.shared));
     let anonymous_bytes = page_count * procfs::page_size();
     let initial_bytes = *INITIAL_ANONYMOUS_BYTES.get_or_init(|| anonymous_bytes);
     let mut sample = MemorySample {
-        available_bytes: machine_bytes.unwrap_or(0),
+        available_bytes: machine_bytes.map_or(0, |bytes| bytes + arc_bytes),
         limit_bytes: u64::MAX,
         allocated_bytes: anonymous_bytes.saturating_sub(initial_bytes),
+        dictionary_bytes: get_dictionary_bytes(),
     };
     for cgroup in cgroups.into_iter().flatten() {
         for mount in &*CGROUP_MOUNTS {
-            apply_cgroup_limits(mount, &cgroup, &mut sample);
+            is_complete &= apply_cgroup_limits(mount, &cgroup, &mut sample).is_ok();
         }
     }
+    let mut last_sample = LAST_COMPLETE_SAMPLE.lock();
     if is_complete {
-        *LAST_COMPLETE_SAMPLE.lock() = Some(sample);
+        *last_sample = Some(sample);
     }
-    sample
+    last_sample.unwrap_or(sample)
+}
+
+/// A file that is missing or forbidden is empty, because no later sample could read it either.
+fn read_optional_file(path: &Path) -> io::Result<String> {
+    fs::read_to_string(path).or_else(|error| match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => Ok(String::new()),
+        _ => Err(error),
+    })
 }
 
 /// ZFS shrinks its cache under memory pressure, but `MemAvailable` does not count it.
@@ -113,7 +122,11 @@ fn compute_evictable_arc_bytes(statistics: &str) -> u64 {
 
 /// Lowers `sample` to the limit and the headroom of `cgroup` and its ancestors in `mount`. A container
 /// may have mounted only a subtree of the hierarchy.
-fn apply_cgroup_limits(mount: &MountInfo, cgroup: &ProcessCGroup, sample: &mut MemorySample) {
+fn apply_cgroup_limits(
+    mount: &MountInfo,
+    cgroup: &ProcessCGroup,
+    sample: &mut MemorySample,
+) -> io::Result<()> {
     let (limit_file_names, statistics): (&[_], &[_]) = match mount.fs_type.as_str() {
         "cgroup2" if cgroup.hierarchy == 0 => {
             (&["memory.max", "memory.high"], &UNRECLAIMABLE_STATISTICS)
@@ -124,18 +137,20 @@ fn apply_cgroup_limits(mount: &MountInfo, cgroup: &ProcessCGroup, sample: &mut M
         {
             (&["memory.limit_in_bytes"], &["total_rss"])
         }
-        _ => return,
+        _ => return Ok(()),
     };
     let path = Path::new(&cgroup.pathname).strip_prefix(&mount.root);
     for ancestor in path.unwrap_or(Path::new("")).ancestors() {
         let directory = mount.mount_point.join(ancestor);
-        let read_file = |name| fs::read_to_string(directory.join(name)).unwrap_or_default();
-        let limits =
-            (limit_file_names.iter()).filter_map(|&name| read_file(name).trim().parse().ok());
-        let Some(limit_bytes) = limits.min().filter(|&bytes| bytes < MIN_UNLIMITED_BYTES) else {
+        let read_file = |name| read_optional_file(&directory.join(name));
+        let mut limit_bytes = u64::MAX;
+        for &name in limit_file_names {
+            limit_bytes = limit_bytes.min(read_file(name)?.trim().parse().unwrap_or(u64::MAX));
+        }
+        if limit_bytes >= MIN_UNLIMITED_BYTES {
             continue;
-        };
-        let used_bytes = (read_file("memory.stat").lines())
+        }
+        let used_bytes = (read_file("memory.stat")?.lines())
             .filter_map(|line| {
                 line.split_once(' ')
                     .filter(|(name, _)| statistics.contains(name))
@@ -146,10 +161,12 @@ fn apply_cgroup_limits(mount: &MountInfo, cgroup: &ProcessCGroup, sample: &mut M
         sample.limit_bytes = sample.limit_bytes.min(limit_bytes);
         sample.available_bytes = sample.available_bytes.min(headroom_bytes);
     }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use liveshard_model::{TextAnalysis, TextParams, Tokenizer};
     use procfs::{FromBufRead, ProcessCGroups};
 
     use super::*;
@@ -161,7 +178,7 @@ mod tests {
         file_system: &str,
         membership: &str,
         files: &[(&str, &str)],
-    ) -> Option<u64> {
+    ) -> io::Result<Option<u64>> {
         let directory = tempfile::tempdir().unwrap();
         for (path, content) in files {
             let path = directory.path().join(path);
@@ -175,10 +192,30 @@ mod tests {
             available_bytes: u64::MAX,
             limit_bytes: u64::MAX,
             allocated_bytes: 0,
+            dictionary_bytes: 0,
         };
         let mount = MountInfo::from_line(&line).unwrap();
-        apply_cgroup_limits(&mount, &cgroups.0[0], &mut sample);
-        (sample.limit_bytes < u64::MAX).then_some(sample.available_bytes)
+        apply_cgroup_limits(&mount, &cgroups.0[0], &mut sample)?;
+        Ok((sample.limit_bytes < u64::MAX).then_some(sample.available_bytes))
+    }
+
+    #[test]
+    fn chinese_dictionary_is_charged_once_it_is_loaded() {
+        let analysis = TextAnalysis {
+            is_multilingual: true,
+            ..TextAnalysis::default()
+        };
+        let params = TextParams {
+            tokenizer: Tokenizer::Word,
+            lowercase: true,
+            min_token_length: None,
+            max_token_length: None,
+            analysis: Some(analysis.into()),
+        };
+        params.tokenize_query("a text without that script");
+        assert_eq!(read_memory_sample().dictionary_bytes, 0);
+        params.tokenize_query("人人生而自由");
+        assert!(read_memory_sample().dictionary_bytes > 0);
     }
 
     #[test]
@@ -203,7 +240,7 @@ mod tests {
             ("0::/", None),
         ] {
             let actual_bytes = compute_headroom("/", "cgroup2 none rw", membership, &files);
-            assert_eq!(actual_bytes, expected_bytes, "{membership}");
+            assert_eq!(actual_bytes.unwrap(), expected_bytes, "{membership}");
         }
     }
 
@@ -212,7 +249,18 @@ mod tests {
         let statistics = "anon 100\nfile 500\nsock 200\nsock_throttled 9\npagetables 10\n";
         let files = [("memory.max", "1000\n"), ("memory.stat", statistics)];
         let actual_bytes = compute_headroom("/", "cgroup2 none rw", "0::/", &files);
-        assert_eq!(actual_bytes, Some(690));
+        assert_eq!(actual_bytes.unwrap(), Some(690));
+    }
+
+    #[test]
+    fn unreadable_file_fails_the_sample() {
+        // A directory in the position of a file fails its read.
+        for files in [
+            [("memory.max/entry", ""), ("memory.stat", "anon 100\n")],
+            [("memory.max", "1000\n"), ("memory.stat/entry", "")],
+        ] {
+            compute_headroom("/", "cgroup2 none rw", "0::/", &files).unwrap_err();
+        }
     }
 
     #[test]
@@ -224,6 +272,6 @@ mod tests {
         ];
         let (file_system, membership) = ("cgroup none rw,memory", "4:memory:/container/unit");
         let actual_bytes = compute_headroom("/container", file_system, membership, &files);
-        assert_eq!(actual_bytes, Some(700));
+        assert_eq!(actual_bytes.unwrap(), Some(700));
     }
 }

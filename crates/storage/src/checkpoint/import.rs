@@ -7,7 +7,7 @@ use liveshard_model::{
     ClusterVersion, ContentHash, Distance, Error, Payload, Result, SparseVector, VectorName,
     VectorParams, compute_norm, limits,
 };
-use liveshard_runtime::BulkClass;
+use liveshard_runtime::{BulkClass, MemoryCharge};
 use tokio::{sync::Notify, time::timeout};
 
 use super::{
@@ -31,6 +31,8 @@ const MAX_COSINE_NORM: f64 = 1.001;
 const LARGE_RECORD_BYTES: usize = 256 << 10;
 /// The approximate size of one value in a JSON tree.
 const PARSED_VALUE_BYTES: usize = 150;
+/// A replica takes at most about this many times `Manifest::estimate_point_memory`.
+const MAX_UNDERESTIMATE_FACTOR: u64 = 4;
 /// Applies to the loading of the checkpoint, and then to each batch of records.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1800);
 
@@ -106,13 +108,15 @@ async fn validate_checkpoint(
 
 /// Applies the checks of [`validate_import`] to the files of a new replica in `path`, whose codebooks
 /// are in the codebook store. Returns `manifest` without the indexes that differ from its points,
-/// which the replica then builds again. Changes no file.
+/// which the replica then builds again. Changes no file. `point_memory` receives the reservation for
+/// the replica's actual size.
 pub async fn prepare_import(
     context: &Arc<StorageContext>,
     path: &Path,
     manifest: Manifest,
     current_codebooks: &BTreeMap<VectorName, ContentHash>,
     id_hashes: RangeInclusive<u64>,
+    point_memory: &mut Option<MemoryCharge>,
 ) -> Result<Manifest> {
     for path in manifest.indexed_fields.keys() {
         path.validate()?;
@@ -126,10 +130,34 @@ pub async fn prepare_import(
     }
     let policy = IndexErrorPolicy::Recompute;
     let replica = load_checkpoint(context.clone(), directory, checkpoint, policy).await?;
-    let result = match validate_points(&replica, id_hashes, &Notify::new()).await {
-        Ok(()) => remove_inconsistent_indexes(&replica).await,
-        Err(error) => Err(error),
+    let validation = async {
+        replica.move_charge_to(point_memory)?;
+        validate_points(&replica, id_hashes, &Notify::new()).await?;
+        remove_inconsistent_indexes(&replica).await
     };
+    let result = validation.await;
+    context.runtime.get_reclaimer().enqueue_drop(replica);
+    result
+}
+
+/// The check of the memory in [`prepare_import`], for files that need no other check. It loads nothing
+/// if the node's points would fit even if all were reservations with the lowest estimate.
+pub async fn check_import_memory(
+    context: &Arc<StorageContext>,
+    path: &Path,
+    manifest: &Manifest,
+    point_memory: &mut Option<MemoryCharge>,
+) -> Result<()> {
+    let account = context.runtime.get_memory_account();
+    if account.get_point_bytes() * MAX_UNDERESTIMATE_FACTOR <= account.get_point_limit_bytes() {
+        return Ok(());
+    }
+    let directory = FileDirectory::new(&context.runtime, path, &context.options);
+    let codebooks = find_stored_codebooks(context, manifest);
+    let checkpoint = reference_files(&directory, manifest.clone(), codebooks);
+    let policy = IndexErrorPolicy::Recompute;
+    let replica = load_checkpoint(context.clone(), directory, checkpoint, policy).await?;
+    let result = replica.move_charge_to(point_memory);
     context.runtime.get_reclaimer().enqueue_drop(replica);
     result
 }

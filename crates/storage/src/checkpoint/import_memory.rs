@@ -15,7 +15,7 @@ use super::{
     field_file::decode_field_file,
     row_table::{POINT_FORMAT, PointFile, TableKey},
 };
-use crate::{StorageContext, codebook_store::RESIDENT_SIZE_FACTOR};
+use crate::{StorageContext, codebook_store::RESIDENT_SIZE_FACTOR, replica::Replica};
 
 /// The approximate ratio of decoded to stored bytes in a manifest, a footer, a point file or a field file.
 pub const DECODED_SIZE_FACTOR: u64 = 8;
@@ -150,7 +150,7 @@ async fn find_last_row(checkpoint: &Checkpoint) -> Result<Row> {
 impl Manifest {
     /// Charges `estimate_point_memory`, until the replica is loaded.
     pub fn reserve_point_memory(&self, context: &StorageContext) -> Result<MemoryCharge> {
-        context.reserve_point_bytes(self.estimate_point_memory())
+        context.reserve_point_bytes(self.estimate_point_memory(), true)
     }
 
     /// A low estimate: indexes of payloads and sparse vectors count with the size of their files.
@@ -166,11 +166,26 @@ impl Manifest {
     }
 }
 
+impl Replica {
+    /// Replaces the reservation in `point_memory` with the charge of this replica, which was loaded only
+    /// to be checked. Fails if that does not fit.
+    pub(super) fn move_charge_to(&self, point_memory: &mut Option<MemoryCharge>) -> Result<()> {
+        let charge = &mut self.state.lock().point_memory;
+        let byte_count = charge.get_byte_count();
+        charge.set_byte_count(0);
+        charge.set_overhead_bytes(0);
+        *point_memory = None;
+        *point_memory = Some(self.context.reserve_point_bytes(byte_count, true)?);
+        Ok(())
+    }
+}
+
 impl StorageContext {
-    /// Charges the points of a replica that is yet to be loaded, if they fit.
-    pub fn reserve_point_bytes(&self, byte_count: u64) -> Result<MemoryCharge> {
+    /// Charges the points of a replica that is yet to be loaded, if they fit. Unless it `is_new`, it replaces
+    /// a running one.
+    pub fn reserve_point_bytes(&self, byte_count: u64, is_new: bool) -> Result<MemoryCharge> {
         let account = self.runtime.get_memory_account();
-        (account.reserve_replica_bytes(byte_count)).map_err(|free_bytes| {
+        (account.reserve_replica_bytes(byte_count, is_new)).map_err(|free_bytes| {
             Error::OutOfRange(format!(
                 "the points of the replica need about {byte_count} bytes of memory, but only \
                  {free_bytes} bytes are free for points. Delete points, or add memory or peers"

@@ -288,6 +288,7 @@ fn create_empty_view(manifest: &Manifest) -> View {
         targets: Arc::default(),
         log_index: manifest.log_index,
         lacks_term_memory: false,
+        retention: Default::default(),
     }
 }
 

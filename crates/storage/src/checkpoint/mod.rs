@@ -21,7 +21,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub use ancestry::CheckpointReader;
 use bytes::Bytes;
-pub use import::{prepare_import, validate_import};
+pub use import::{check_import_memory, prepare_import, validate_import};
 pub use import_memory::{DECODED_SIZE_FACTOR, ImportMemory};
 use liveshard_model::ContentHash;
 pub(crate) use loader::load_replica;

@@ -67,6 +67,8 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         }
         log.release_flushed_buffers();
     }
+    let view = request.view.clone();
+    (replica.submit_update(move |state| state.view_tracker.track_view(&view))).await;
 
     // The request holds the only record of its changed rows, so it is retried until it succeeds.
     let (mut request, mut deferred_changes) = (Arc::new(request), None);

@@ -41,6 +41,8 @@ pub(crate) struct RecordLog {
 
 /// The memory that a buffered record needs besides its content.
 const RECORD_OVERHEAD_BYTES: u64 = 96;
+/// The memory of a record in an open file: its sequence, its offset and its checksum.
+const FOOTER_ENTRY_BYTES: u64 = 12;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
 impl RecordLog {
@@ -54,11 +56,32 @@ impl RecordLog {
 
     /// Whether a file or a buffer has the record, which may be dead.
     pub fn has_record(&self, sequence: u64) -> bool {
-        let sealed_buffers = self.sealed_buffers.iter().map(|sealed| &sealed.buffer);
-        let mut buffers = sealed_buffers.chain([&self.active_buffer]);
-        buffers.any(|buffer| buffer.sequences.contains(&sequence))
+        (self.iterate_buffers()).any(|buffer| buffer.sequences.contains(&sequence))
             || (self.files[self.find_files(sequence, sequence)].iter())
                 .any(|file| file.has_record(sequence))
+    }
+
+    fn iterate_buffers(&self) -> impl Iterator<Item = &Buffer> {
+        let sealed_buffers = self.sealed_buffers.iter().map(|sealed| &sealed.buffer);
+        sealed_buffers.chain([&self.active_buffer])
+    }
+
+    /// The memory that `newer`, a later state of this log, does not share.
+    pub fn estimate_unshared_bytes(&self, newer: &Self) -> u64 {
+        let flushed_buffers = self.iterate_buffers().filter(|buffer| {
+            !(newer.iterate_buffers()).any(|other| other.sequences.start == buffer.sequences.start)
+        });
+        let mut byte_count: u64 = flushed_buffers.map(|buffer| buffer.size_bytes).sum();
+        if !Arc::ptr_eq(&self.files, &newer.files) {
+            for file in self.files.iter() {
+                let others =
+                    &newer.files[newer.find_files(file.first_sequence, file.last_sequence)];
+                if !others.iter().any(|other| Arc::ptr_eq(file, other)) {
+                    byte_count += file.get_record_count() * FOOTER_ENTRY_BYTES;
+                }
+            }
+        }
+        byte_count + self.sequences.estimate_unshared_bytes(&newer.sequences) as u64
     }
 
     pub fn get_sequence(&self, row: Row) -> u64 {

@@ -15,13 +15,14 @@ use crate::{
 async fn import_checkpoint(replica: &TestReplica) -> [Manifest; 2] {
     let manifest = replica.take_final_checkpoint().await.get_manifest().clone();
     replica.store.close_store().await;
-    let (path, codebooks) = (DIRECTORY.as_ref(), [].into());
+    let (path, codebooks, mut point_memory) = (DIRECTORY.as_ref(), [].into(), None);
     let import = prepare_import(
         &replica.context,
         path,
         manifest.clone(),
         &codebooks,
         0..=u64::MAX,
+        &mut point_memory,
     );
     [manifest, import.await.unwrap()]
 }
@@ -102,7 +103,15 @@ fn import_below_version_4_refuses_points_from_before_a_vector_name() {
 
         let import_manifest = async || {
             let (context, path) = (&replica.context, DIRECTORY.as_ref());
-            prepare_import(context, path, manifest.clone(), &[].into(), 0..=u64::MAX).await
+            prepare_import(
+                context,
+                path,
+                manifest.clone(),
+                &[].into(),
+                0..=u64::MAX,
+                &mut None,
+            )
+            .await
         };
         let error = import_manifest().await.unwrap_err();
         assert!(

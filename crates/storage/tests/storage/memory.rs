@@ -9,7 +9,7 @@ use liveshard_model::{
     Predicate, TextMode, TextParams, Tokenizer, VectorParams,
 };
 use liveshard_payload_index::CompiledFilter;
-use liveshard_runtime::Pool;
+use liveshard_runtime::{MemoryConsumer, Pool};
 use liveshard_simulator::{SimulatedNode, run_simulation};
 use liveshard_storage::{
     IndexTargets, ReplicaStore, ShardWrite, StorageContext, StorageOptions, WriteOutcome,
@@ -482,4 +482,54 @@ fn reindexing_frees_the_previous_postings_as_it_proceeds() {
         assert!((1.03..1.25).contains(&growth_factor), "{growth_factor}");
         replica.check_content().await;
     });
+}
+
+#[test]
+fn superseded_view_is_charged_with_the_memory_that_its_drop_frees() {
+    const POINT_COUNT: u64 = 40_000;
+    let create_upsert = |ids: Vec<u64>, seed| {
+        let mut write = Workload::new(seed).generate_upsert(ids.clone(), None);
+        let ShardWrite::Upsert(points) = &mut write else {
+            unreachable!("`generate_upsert` returns an upsert");
+        };
+        for (point, id) in points.iter_mut().zip(ids) {
+            let prices = Vec::from_iter(8 * id..8 * id + 8);
+            point.payload = create_payload(json!({"price": prices, "sku": format_marker(id)}));
+        }
+        write
+    };
+    // All points, one in 50, and a range of a quarter.
+    for (end_id, id_step) in [(POINT_COUNT, 1), (POINT_COUNT, 50), (POINT_COUNT / 4, 1)] {
+        run_simulation(1, async |simulation| {
+            let store = create_stores_with_memory(&simulation.add_node("a"), 8 << 30, 1, 0).await;
+            let (store, account) = (&store[0], store[0].get_runtime().get_memory_account());
+            let fields = [("price", FieldType::Integer), ("sku", FieldType::Keyword)];
+            store.set_index_targets(create_targets(None, &fields));
+            let apply_upsert = async |log_index, ids| {
+                (store
+                    .apply_write(log_index, create_upsert(ids, log_index))
+                    .await)
+                    .unwrap();
+                store
+                    .start_checkpoint(log_index, Bytes::new())
+                    .await
+                    .unwrap();
+                wait_for_background_work().await;
+            };
+            apply_upsert(2, Vec::from_iter(0..POINT_COUNT)).await;
+            let view = store.load_view();
+            apply_upsert(3, Vec::from_iter((0..end_id).step_by(id_step))).await;
+            let charged_bytes = account.get_consumer_bytes(MemoryConsumer::SupersededViews);
+            timeout(Duration::ZERO, view.wait_for_expiry())
+                .await
+                .unwrap_err();
+            let freed_bytes = -allocation_counter::measure(|| drop(view)).bytes_current;
+            let ratio = charged_bytes as f64 / freed_bytes as f64;
+            assert!(
+                (0.7..1.3).contains(&ratio),
+                "{charged_bytes} of {freed_bytes}"
+            );
+            assert_eq!(account.get_borrowed_bytes(), 0);
+        });
+    }
 }

@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{ContentHash, Error, NodeId, Result};
+use liveshard_model::{ClusterVersion, ContentHash, Error, NodeId, Result};
 use liveshard_storage::Manifest;
 use liveshard_transport::Transport;
 use tokio::time::sleep;
 
 use super::{
-    LEASE_RENEWAL_INTERVAL, LeaseCheckpoint, LeaseId, PeerSource, ReleaseLease, RenewLease, Target,
-    cache_hints::CacheHints, call_peer,
+    GetPointMemory, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT, LeaseCheckpoint, LeaseId, PeerSource,
+    ReleaseLease, RenewLease, Target, cache_hints::CacheHints, call_peer,
 };
 use crate::context::Context;
 
@@ -51,6 +51,15 @@ impl PeerCheckpoint {
             },
             manifest,
         ))
+    }
+
+    /// Returns the memory of the source's replica, which is 0 below cluster version 5.
+    pub async fn fetch_point_memory(&self) -> Result<u64> {
+        if self.transport.get_runtime().get_cluster_version() < ClusterVersion::V5 {
+            return Ok(0);
+        }
+        let request = GetPointMemory(self.lease_id.target.global_shard_id);
+        call_peer(&self.transport, self.source_id, &request, LEASE_TIMEOUT / 4).await
     }
 
     /// `node_ids` are the shard's replicas, including the one that granted the lease.

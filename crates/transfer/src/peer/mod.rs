@@ -117,6 +117,16 @@ impl Rpc for ReadOwnedRecord {
     type Response = Option<Bytes>;
 }
 
+/// Returns the memory of the node's replica of the shard, or 0 without one. Since cluster version 5.
+#[derive(Serialize, Deserialize)]
+struct GetPointMemory(GlobalShardId);
+
+impl Rpc for GetPointMemory {
+    const NAME: &'static str = "transfer.get_point_memory";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = u64;
+}
+
 /// Returns `BulkIo::has_transfer_backlog`.
 #[derive(Serialize, Deserialize)]
 struct HasTransferBacklog;

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    DescribeCodebook, FindCachedBlocks, HasTransferBacklog, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT,
-    LeaseCheckpoint, LeaseId, ReadChunk, ReadOwnedRecord, ReadRecord, ReleaseLease, RenewLease,
-    Target,
+    DescribeCodebook, FindCachedBlocks, GetPointMemory, HasTransferBacklog, LEASE_RENEWAL_INTERVAL,
+    LEASE_TIMEOUT, LeaseCheckpoint, LeaseId, ReadChunk, ReadOwnedRecord, ReadRecord, ReleaseLease,
+    RenewLease, Target,
 };
 use crate::context::Context;
 
@@ -42,6 +42,11 @@ pub(crate) fn start_server(context: &Arc<Context>) {
     let handler = server.clone();
     transport
         .register_handler(move |from, request| handler.clone().lease_checkpoint(from, request));
+    let handler_context = context.clone();
+    transport.register_handler(move |_, GetPointMemory(global_shard_id)| {
+        let replica = handler_context.find_replica(global_shard_id);
+        ready(replica.map_or(0, |replica| replica.get_store().get_point_memory_bytes()))
+    });
     let handler = server.clone();
     transport.register_handler(move |_, RenewLease(lease_id)| ready(handler.renew_lease(lease_id)));
     let handler = server.clone();

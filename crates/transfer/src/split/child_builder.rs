@@ -259,7 +259,7 @@ impl ChildBuilder {
                  {available_bytes} bytes are available. Delete points, or add memory"
             )));
         } else if is_undecided(&self.context, self.key) {
-            return storage.reserve_point_bytes(byte_count);
+            return storage.reserve_point_bytes(byte_count, true);
         }
         let mut memory = runtime.get_memory_account().create_point_memory();
         memory.set_byte_count(byte_count);

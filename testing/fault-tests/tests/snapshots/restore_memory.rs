@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use liveshard_backup::BackupPlan;
-use liveshard_fault_tests::{RECOVERY_TIMEOUT, Workload, assert_error_contains};
+use liveshard_fault_tests::{
+    RECOVERY_TIMEOUT, Workload, assert_error_contains, create_point_with_values,
+};
 use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
 use object_store::ObjectStoreExt;
@@ -73,4 +75,45 @@ fn large_manifest_is_limited_only_by_the_memory() {
             assert_error_contains(result, expected_text);
         });
     }
+}
+
+#[test]
+fn restore_is_refused_if_its_indexes_exceed_the_memory_but_not_their_files() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation, 1, 0).await;
+        let host = fixture.cluster.get_host(0);
+        let schema = Some(FieldSchema {
+            field_type: FieldType::Integer,
+            tuning: Payload::default(),
+        });
+        let key = "values".parse().unwrap();
+        (host.run_request(async |node| node.set_payload_index(SOURCE, key, schema).await))
+            .await
+            .unwrap();
+        let request = WriteRequest::Upsert((0..3_000).map(create_point_with_values).collect());
+        (host.run_request(async |node| node.write_points(SOURCE, request).await))
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let backup = create_backup(host.clone()).await.unwrap();
+        let point_bytes = host
+            .machine
+            .get_runtime()
+            .get_memory_account()
+            .get_point_bytes();
+
+        // Replicas may take 42/64, which is 1.9 times `point_bytes`.
+        host.machine.set_memory_limit_bytes(point_bytes * 29 / 10);
+        let backup_location = RestoreInput::Location(format!("{STORE_URL}/{}", backup.name));
+        for input in [snapshot.to_location(), backup_location] {
+            let result = restore_target(host.clone(), input).await;
+            assert_error_contains(result, "bytes are free for points");
+            sleep(Duration::from_secs(10)).await;
+        }
+        host.machine.set_memory_limit_bytes(point_bytes * 4);
+        restore_target(host.clone(), snapshot.to_location())
+            .await
+            .unwrap();
+    });
 }
