@@ -8,8 +8,11 @@ was missing. After a restore had found corruption, no backup began until the hou
 **Fix.** `Coverage` also lists the window that each chain has lost: up to its last corrupt segment, or the end of a branch whose root is missing. `latest` is refused if the backup that it would use has one, and the
 verification reports one before the next backup. A branch counts only if it begins after the reachable end. The latest listed time alone would refuse `--source-backup` beside a copy that still runs.
 
+The same happened without damage, by reading, if a gap had ended all chains and every later backup failed. So without `--source-backup`, `latest` also lists the whole archive, and is refused
+if any segment is over 10 s later.
+
 The scheduler starts its passes when the map shows a restore that has failed on its content. That includes restores with `wait=false`, and those whose coordinator has died.
 
-**Cost.** A verification lists the archive once more. The loss of a chain's very last segments leaves no evidence. Damage that another cluster has found waits for the hourly pass.
+**Cost.** A verification, and `latest` from the store alone, list the archive once more. The loss of a chain's very last segments leaves no evidence. Damage that another cluster has found waits for the hourly pass.
 
-**Tests.** `latest_is_refused_after_a_missing_or_corrupt_segment`, `verification_finds_a_missing_segment` and `damage_that_a_restore_finds_starts_a_backup`.
+**Tests.** `latest_is_refused_after_a_missing_or_corrupt_segment`, `latest_is_refused_if_no_backup_follows_a_gap_in_all_shards`, `verification_finds_a_missing_segment` and `damage_that_a_restore_finds_starts_a_backup`.

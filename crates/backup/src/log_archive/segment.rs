@@ -171,6 +171,18 @@ impl BackupStore {
         self.delete_objects([key.to_path()].into()).await
     }
 
+    /// Returns the latest `end_time` through `max_time` in any chain, also in one that no backup continues.
+    pub async fn find_last_segment_time(
+        &self,
+        archive_id: ArchiveId,
+        max_time: Duration,
+    ) -> Result<Duration> {
+        let objects = parse_objects(self.objects.list(Some(&get_archive_path(archive_id))));
+        let times = objects.map_ok(|object| object.key.end_time);
+        let times = times.try_filter(|&time| ready(time <= max_time));
+        (times.try_fold(Duration::ZERO, |last, time| ready(Ok(last.max(time))))).await
+    }
+
     /// Deletes the segments of all chains whose `end_time` precedes `time`.
     pub(super) async fn expire_segments(
         &self,

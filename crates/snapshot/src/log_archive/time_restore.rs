@@ -168,7 +168,13 @@ async fn find_latest_time(
             format_unix_time(time)
         ))));
     }
-    let times = coverages.iter().map(Coverage::find_last_shard_time);
+    // After a gap, the new chains may have no backup. With a backup name, they may be those of a copy.
+    let mut segment_time = Duration::ZERO;
+    if let (Some(backup), None) = (backups.last(), &request.source.backup_name) {
+        let store = snapshots.repository.require_store()?;
+        segment_time = (store.find_last_segment_time(backup.base.archive_id, max_time)).await?;
+    }
+    let times = (coverages.iter().map(Coverage::find_last_shard_time)).chain([segment_time]);
     let times = (times.chain(backups.iter().map(|backup| backup.base.time)))
         .chain(history.incomplete_time.filter(|&time| time <= max_time));
     // A running source has extended the chains that were listed later.

@@ -8,7 +8,7 @@ use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
 use tokio::time::sleep;
 
-use crate::{backups::list_backups, fixture::*, time_restores::*};
+use crate::{backups::list_backups, faulty_store::Fault, fixture::*, time_restores::*};
 
 const HOUR_MS: i64 = 3_600_000;
 const PAUSE_MS: i64 = 4000;
@@ -179,6 +179,29 @@ fn write_beside_tied_clocks_succeeds_and_leaves_a_gap() {
             fixture.check_restore(&later_state).await;
         });
     }
+}
+
+#[test]
+fn latest_is_refused_if_no_backup_follows_a_gap_in_all_shards() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 1).await;
+        let (stores, host) = (
+            fixture.connect_all_hosts().await,
+            fixture.cluster.get_host(0),
+        );
+        stores[0].set_fault(Fault::RefusedWrite, "plans");
+        sleep(ARCHIVE_DELAY).await;
+        // The jump ends all chains. It is shorter than the lag that `latest` accepts.
+        host.machine.set_clock_offset_ms(6000);
+        sleep(2 * ARCHIVE_DELAY).await;
+        fixture.write_keys(0..40, Write::Upsert(1)).await;
+        sleep(2 * ARCHIVE_DELAY).await;
+        fixture.replace_cluster().await;
+        assert_invalid_input(
+            restore_to_time(&host, None).await,
+            "it existed until at least",
+        );
+    });
 }
 
 #[test]
