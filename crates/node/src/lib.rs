@@ -22,6 +22,7 @@ mod vector_names;
 
 pub use liveshard_backup::{BackupOptions, BackupStore};
 pub use liveshard_cluster::{ClusterOptions, Exit, PeerMarkers};
+pub use liveshard_read::ReadOptions;
 pub use liveshard_snapshot::{OrphanExport, export_orphan};
 pub use node::Node;
 pub use startup::NodeOptions;

@@ -10,7 +10,7 @@ use liveshard_cluster::{
 };
 use liveshard_codebook::{CodebookManager, CodebookOptions, start_codebook_tasks};
 use liveshard_model::{Error, Result};
-use liveshard_read::{QueryExecutor, ShardReader, register_delegate_handler};
+use liveshard_read::{QueryExecutor, ReadOptions, ShardReader, register_delegate_handler};
 use liveshard_replication::{
     Replication, ReplicationOptions, remove_restrictions, write_truncation_marker,
 };
@@ -44,6 +44,7 @@ pub struct NodeOptions {
     pub storage: StorageOptions,
     pub wal: WalOptions,
     pub codebooks: CodebookOptions,
+    pub reads: ReadOptions,
     /// The period in which each file is verified once. Zero disables the scrub.
     pub scrub_interval: Duration,
     /// Whether a node with a corrupt WAL rejoins even if a group has no majority without it.
@@ -69,6 +70,7 @@ impl NodeOptions {
             storage: StorageOptions::default(),
             wal: WalOptions::default(),
             codebooks: CodebookOptions::default(),
+            reads: ReadOptions::default(),
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             rejoins_if_wal_is_corrupt: false,
             salvages_corrupt_wal: false,
@@ -164,6 +166,7 @@ pub(crate) async fn start_components(
         cluster.clone(),
         replication.clone(),
         reconciler.clone(),
+        options.reads,
     );
     let executor = QueryExecutor::start(reader.clone(), storage.clone());
     register_delegate_handler(&executor);

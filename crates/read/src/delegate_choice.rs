@@ -13,8 +13,6 @@ use std::{
 use liveshard_model::NodeId;
 use tokio::time::Instant;
 
-/// A cluster with fewer searches per second is nearly idle, and would only answer later.
-const MIN_TOTAL_RATE: f64 = 400.0;
 /// The scans of a frame run one after another. At twice this rate, they take so long that the
 /// latency doubles, for a sixth less CPU time.
 const MAX_DELEGATE_RATE: f64 = 500.0;
@@ -53,6 +51,8 @@ pub(crate) struct Topology<'a> {
     /// The number of nodes that one search reads.
     pub cover_node_count: usize,
     pub replication_factor: usize,
+    /// See [`ReadOptions::min_delegated_search_rate`](crate::ReadOptions::min_delegated_search_rate).
+    pub min_total_rate: f64,
 }
 
 impl Topology<'_> {
@@ -67,7 +67,7 @@ impl Topology<'_> {
         sample: f64,
     ) -> Option<impl Iterator<Item = NodeId>> {
         let own_index = self.nodes.iter().position(|node| node.0 == self.own_id)?;
-        if self.get_total_rate(load) < MIN_TOTAL_RATE && sample < self.nodes[own_index].1 {
+        if self.get_total_rate(load) < self.min_total_rate && sample < self.nodes[own_index].1 {
             return None;
         }
         let delegates = &self.nodes[..self.count_delegates(load)];
@@ -186,6 +186,7 @@ mod tests {
             core_count: 4,
             cover_node_count: 40,
             replication_factor: 3,
+            min_total_rate: crate::ReadOptions::default().min_delegated_search_rate,
         }
     }
 

@@ -144,6 +144,7 @@ fn choose_delegates(
         core_count: reader.runtime.get_thread_count(Pool::Query),
         cover_node_count: (reader.read_router).estimate_node_count(&resolved.collection.config),
         replication_factor: resolved.collection.config.replication_factor as usize,
+        min_total_rate: reader.options.min_delegated_search_rate,
     };
     let mut node_ids = (topology.iterate_delegates(load, history.draw_sample())?)
         .take_while(|&node_id| node_id != own_id)

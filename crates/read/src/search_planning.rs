@@ -22,9 +22,6 @@ use crate::{
     shard_groups::has_group_count,
 };
 
-/// Up to this many nodes read their likely hits in the first phase, which saves a round trip.
-const MAX_SINGLE_PHASE_NODE_COUNT: usize = 4;
-
 const MIN_RELEASED_PLAN_GROUP_COUNT: usize = 3;
 
 /// The approximate cost of one probe plan.
@@ -92,7 +89,7 @@ pub(crate) async fn plan_page(
     let node_count = (executor.reader.read_router).estimate_node_count(&collection.config);
     let mut planner = create_planner(executor, collection, deepest).await?;
     let probe_plan = planner.as_mut().map(ProbePlanner::plan_probes);
-    let sends_vector = node_count <= MAX_SINGLE_PHASE_NODE_COUNT;
+    let sends_vector = node_count <= executor.reader.options.max_single_phase_node_count;
     let version = executor.reader.runtime.get_cluster_version();
     let merge = PageMerge::new(
         requests,

@@ -18,6 +18,7 @@ use crate::{
         CollectStatistics, Count, CountFacets, CountFrequentFacets, CountUuidFacets, FindIds,
         FindVersions, OrderPoints, ReadOperation, Retrieve, Sample, Scroll, SearchByExamples,
     },
+    options::ReadOptions,
     remote_part::{RemoteParts, register_part_handler},
     serving::ReadServer,
     sparse_search::SearchSparse,
@@ -30,6 +31,7 @@ pub struct ShardReader {
     pub(crate) runtime: Runtime,
     pub(crate) transport: Transport,
     pub(crate) cluster: Cluster,
+    pub(crate) options: ReadOptions,
     pub read_router: ReadRouter,
     pub(crate) in_flight_limit: InFlightLimit,
     pub(crate) flush_interval: FlushInterval,
@@ -45,10 +47,11 @@ impl ShardReader {
         cluster: Cluster,
         replication: Replication,
         reconciler: Reconciler,
+        options: ReadOptions,
     ) -> Arc<Self> {
         (runtime.spawn_task(report_utilization(transport.clone()))).detach();
         let reader = Arc::new(Self {
-            read_router: ReadRouter::new(transport.clone()),
+            read_router: ReadRouter::new(transport.clone(), options.min_wide_node_count),
             in_flight_limit: InFlightLimit::new(),
             flush_interval: FlushInterval::default(),
             server: ReadServer::new(runtime.clone(), cluster.clone(), replication, reconciler),
@@ -56,6 +59,7 @@ impl ShardReader {
             runtime,
             transport,
             cluster,
+            options,
         });
         reader.register_operation::<Retrieve>();
         reader.register_operation::<Scroll>();

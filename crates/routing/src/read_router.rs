@@ -16,8 +16,6 @@ use crate::{
     replica_lags::omit_lagging_replicas,
 };
 
-/// From this many nodes per read, messages and the slowest node matter more than scan time.
-const WIDE_READ_NODE_COUNT: usize = 8;
 /// A node that failed a read or lost to a hedge is penalized for this many hedge delays.
 const PENALTY_FACTOR: u32 = 4;
 const MIN_PENALTY_DURATION: Duration = Duration::from_millis(20);
@@ -47,6 +45,7 @@ const STALL_DELAY_FACTOR: u32 = 8;
 
 pub struct ReadRouter {
     transport: Transport,
+    min_wide_node_count: usize,
     plans: CoverPlans,
     state: Mutex<RouterState>,
 }
@@ -93,9 +92,10 @@ impl RouterState {
 }
 
 impl ReadRouter {
-    pub fn new(transport: Transport) -> Self {
+    pub fn new(transport: Transport, min_wide_node_count: usize) -> Self {
         Self {
             transport,
+            min_wide_node_count,
             plans: CoverPlans::default(),
             state: Mutex::default(),
         }
@@ -108,7 +108,7 @@ impl ReadRouter {
     }
 
     pub fn has_wide_reads(&self, config: &CollectionConfig) -> bool {
-        self.estimate_node_count(config) >= WIDE_READ_NODE_COUNT
+        self.estimate_node_count(config) >= self.min_wide_node_count
     }
 
     /// Assigns each of `shard_ids` to exactly one node, or returns a shard with no usable replica.

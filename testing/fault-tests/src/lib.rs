@@ -24,6 +24,7 @@ mod assertions;
 pub mod checkers;
 mod cluster;
 mod convergence;
+pub mod faulty_store;
 mod host;
 mod link_failure;
 mod logging;
@@ -41,7 +42,7 @@ pub use link_failure::LinkFailure;
 pub use points::{
     create_collection_request, create_point, create_point_with_values, create_write_request,
 };
-pub use random::{RunSummary, run_random_faults};
+pub use random::{CoveredPath, FIRST_COMBINED_SEED, RunSummary, run_random_faults};
 pub use vector_kinds::{
     create_complete_query, create_name_change, create_stored_vector, list_vector_kinds,
 };

@@ -5,7 +5,7 @@ use liveshard_model::*;
 use serde_json::json;
 
 pub(crate) const UPSERT_ID_FIELD: &str = "upsert_id";
-const UPDATE_ID_FIELD: &str = "update_id";
+pub(crate) const UPDATE_ID_FIELD: &str = "update_id";
 const DIMENSION: usize = 8;
 
 pub fn create_collection_request(shard_count: u32, replication_factor: u32) -> CreateCollection {

@@ -1,8 +1,14 @@
 //! Fixed seeds of the random fault test. The `liveshard-fault-tests` binary runs any others.
 
-use liveshard_fault_tests::run_random_faults;
+use std::collections::BTreeSet;
+
+use liveshard_fault_tests::{CoveredPath, FIRST_COMBINED_SEED, run_random_faults};
+use strum::VariantArray;
 
 const SEEDS_PER_TEST: u64 = 25;
+const MIN_COMBINED_SEED_COUNT: u64 = 16;
+/// The rarest path is reached by about a tenth of the seeds.
+const MAX_COMBINED_SEED_COUNT: u64 = 80;
 
 fn run_seed_batch(batch_index: u64) {
     let seeds = batch_index * SEEDS_PER_TEST..(batch_index + 1) * SEEDS_PER_TEST;
@@ -82,4 +88,17 @@ fn restores_to_a_time_have_exactly_the_earlier_writes() {
     for seed in 1_000_000..1_000_007 {
         run_random_faults(seed);
     }
+}
+
+#[test]
+fn guarantees_hold_for_combined_features_on_the_search_path_of_large_clusters() {
+    let mut missing_paths = BTreeSet::from_iter(CoveredPath::VARIANTS.iter().copied());
+    for seed_count in 1..=MAX_COMBINED_SEED_COUNT {
+        let summary = run_random_faults(FIRST_COMBINED_SEED + seed_count - 1);
+        missing_paths = &missing_paths - &summary.covered_paths;
+        if seed_count >= MIN_COMBINED_SEED_COUNT && missing_paths.is_empty() {
+            return;
+        }
+    }
+    panic!("none of {MAX_COMBINED_SEED_COUNT} seeds reached {missing_paths:?}");
 }

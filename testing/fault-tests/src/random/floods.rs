@@ -9,7 +9,7 @@ use liveshard_node::Node;
 use liveshard_simulator::wait_until;
 use tokio::time::{sleep, timeout};
 
-use super::Run;
+use super::{CoveredPath, Run};
 use crate::{Host, RECOVERY_TIMEOUT, points::*};
 
 const NAME: &str = "flooded";
@@ -65,6 +65,7 @@ impl Run {
             let write = async |node: Arc<Node>| node.write_points(NAME, request).await;
             match self.send_request_with_timeout(CLIENT_TIMEOUT, write).await {
                 Err(Error::Overloaded(message) | Error::DiskFull(message)) => {
+                    self.coverage.record_path(CoveredPath::RefusedWrite);
                     (!message.contains("may have been applied")).then_some(u64::from(index))
                 }
                 _ => None,

@@ -6,7 +6,7 @@ use liveshard_model::*;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{Run, operator::REQUEST_TIMEOUT};
+use super::{CoveredPath, Run, operator::REQUEST_TIMEOUT};
 use crate::{Host, points::*};
 
 const NAME: &str = "indexed";
@@ -76,6 +76,7 @@ impl Run {
                 }
                 previous_result = Err(error);
             }
+            self.coverage.record_path(CoveredPath::IndexChange);
             let hosts = self.cluster.list_running_hosts();
             join_all(
                 (hosts.iter())

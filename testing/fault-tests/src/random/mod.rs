@@ -1,6 +1,8 @@
 //! The random fault test. A seed selects the cluster, a subset of the faults and of the operator
 //! requests, and every later decision.
 
+mod archive_faults;
+mod coverage;
 mod disk_loss;
 mod faults;
 mod floods;
@@ -14,6 +16,7 @@ mod reboots;
 mod remedies;
 mod removals;
 mod restore_writes;
+mod searches;
 mod snapshots;
 mod splits;
 mod stalls;
@@ -26,20 +29,23 @@ mod vector_names;
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use futures::future::join_all;
 use liveshard_model::{ClusterVersion, NodeId};
-use liveshard_node::NodeOptions;
+use liveshard_node::{NodeOptions, ReadOptions};
 use liveshard_simulator::{DiskImage, Simulation, run_simulation};
 use strum::VariantArray;
 use tokio::time::Instant;
 
-use self::{faults::Fault, operator::Operation};
+pub use self::coverage::CoveredPath;
+use self::{coverage::Coverage, faults::Fault, operator::Operation};
 use crate::{
     Host, TestCluster, Workload,
     checkers::{LogMonitor, check_transfer_isolation},
+    faulty_store::FaultyStore,
 };
 
 const COLLECTION_NAME: &str = "products";
@@ -52,6 +58,10 @@ const FIRST_FLOOD_SEED: u64 = 3000;
 const FIRST_SPLIT_SEED: u64 = 100_000;
 const FIRST_TIME_RESTORE_SEED: u64 = 1_000_000;
 const FIRST_STARVATION_SEED: u64 = 2_000_000;
+/// From this seed, all features are drawn independently, and searches use the methods of large clusters.
+pub const FIRST_COMBINED_SEED: u64 = 3_000_000;
+/// The duration of the searches on the recovered cluster.
+const FINAL_SEARCH_DURATION: Duration = Duration::from_secs(2);
 /// The steps of a transfer that can take minutes.
 const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
     "transfer.create_checkpoint",
@@ -71,6 +81,7 @@ pub struct RunSummary {
     pub write_count: u64,
     pub error_count: usize,
     pub map_version: u64,
+    pub covered_paths: BTreeSet<CoveredPath>,
 }
 
 /// A run that omits most kinds of fault reaches states that a mix of all of them rarely does.
@@ -91,7 +102,9 @@ struct Scenario {
     swaps_aliases: bool,
     recreates_collection: bool,
     restores_snapshots: bool,
+    /// Loads the points for a codebook during the faults.
     trains_codebook: bool,
+    trains_before_faults: bool,
     changes_indexes: bool,
     writes_during_restores: bool,
     changes_vector_names: bool,
@@ -99,12 +112,19 @@ struct Scenario {
     splits_shards: bool,
     restores_to_time: bool,
     starves_host: bool,
+    has_store_faults: bool,
+    /// One clock jumps beside the restores to a time.
+    has_wrong_clock: bool,
+    checks_searches: bool,
+    read_options: ReadOptions,
+    /// Whether every collection with a codebook gets a probe budget.
+    lowers_budget_threshold: bool,
 }
 
 impl Scenario {
     fn from_simulation(simulation: &Simulation, seed: u64) -> Self {
         let host_count = [3, 3, 4, 4, 4, 5, 5, 6][simulation.generate_in_range(0..8)];
-        Self {
+        let scenario = Self {
             host_count,
             initial_cluster_version: match seed % 8 {
                 3 | 7 => ClusterVersion::MINIMUM,
@@ -122,6 +142,7 @@ impl Scenario {
             recreates_collection: simulation.generate_bool(0.25),
             restores_snapshots: simulation.generate_bool(0.25),
             trains_codebook: simulation.generate_bool(0.05),
+            trains_before_faults: false,
             changes_indexes: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 1,
             writes_during_restores: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 2,
             changes_vector_names: seed >= FIRST_VECTOR_CHECK_SEED && seed % 5 == 3,
@@ -132,6 +153,61 @@ impl Scenario {
             restores_to_time: seed >= FIRST_TIME_RESTORE_SEED
                 && (seed < FIRST_STARVATION_SEED || seed.is_multiple_of(7)),
             starves_host: seed >= FIRST_STARVATION_SEED,
+            has_store_faults: false,
+            has_wrong_clock: false,
+            checks_searches: false,
+            read_options: ReadOptions::default(),
+            lowers_budget_threshold: false,
+        };
+        match seed >= FIRST_COMBINED_SEED {
+            true => scenario.draw_independent_features(simulation),
+            false => scenario,
+        }
+    }
+
+    fn draw_independent_features(self, simulation: &Simulation) -> Self {
+        let draw = |probability| simulation.generate_bool(probability);
+        let host_count = [3, 4, 5, 6, 6, 7, 9, 12][simulation.generate_in_range(0..8)];
+        let initial_cluster_version = match simulation.generate_in_range(0..8) {
+            0 => ClusterVersion::MINIMUM,
+            1 => ClusterVersion::V4,
+            _ => ClusterVersion::LATEST,
+        };
+        let (is_trained, is_trained_early, restores_to_time) = (draw(0.5), draw(0.7), draw(0.4));
+        let mut read_options = ReadOptions::default();
+        if draw(0.8) {
+            read_options.min_wide_node_count = 0;
+        }
+        if draw(0.8) {
+            read_options.max_single_phase_node_count = 0;
+        }
+        if draw(0.7) {
+            read_options.min_delegated_search_rate = 0.0;
+        }
+        Self {
+            host_count,
+            initial_cluster_version,
+            shard_count: simulation.generate_in_range(1..=6),
+            disables_relays: draw(0.25),
+            checks_isolation: host_count > 3 && draw(0.05),
+            trains_codebook: is_trained && !is_trained_early,
+            trains_before_faults: is_trained && is_trained_early,
+            changes_indexes: draw(0.3),
+            writes_during_restores: draw(0.3),
+            changes_vector_names: draw(0.3),
+            floods_writes: draw(0.2),
+            splits_shards: draw(0.4),
+            restores_to_time,
+            starves_host: draw(0.3),
+            has_store_faults: restores_to_time && draw(0.6),
+            // Below version 5, each node uses its own clock.
+            has_wrong_clock: restores_to_time
+                && initial_cluster_version >= ClusterVersion::V5
+                && draw(0.6),
+            checks_searches: true,
+            read_options,
+            lowers_budget_threshold: draw(0.8),
+            ..self
         }
     }
 }
@@ -153,6 +229,9 @@ struct Run {
     cluster: TestCluster,
     workload: Workload,
     monitor: LogMonitor,
+    coverage: Coverage,
+    /// By host index. Empty unless the run restores to a time.
+    stores: Vec<Arc<FaultyStore>>,
     /// No fault and no operator request starts after this time.
     end_time: Instant,
     /// The number of active faults that block each link, by source and target host index.
@@ -185,6 +264,7 @@ pub fn run_random_faults(seed: u64) -> RunSummary {
             write_count: statistics.write_count,
             error_count: statistics.errors.len(),
             map_version: run.cluster.load_latest_map().version.0,
+            covered_paths: run.coverage.take_paths(),
         }
     })
 }
@@ -200,9 +280,15 @@ impl Run {
         {
             floods::limit_memory(host, seed);
         }
-        let store = scenario.restores_to_time.then(time_restores::create_store);
+        let stores = match scenario.restores_to_time {
+            true => time_restores::connect_stores(&cluster),
+            false => Vec::new(),
+        };
         let update_options = |options: &mut NodeOptions| {
-            options.backup.store = store.clone();
+            options.reads = scenario.read_options;
+            if scenario.lowers_budget_threshold {
+                options.codebooks.min_budgeted_vector_count = TRAINED_POINT_COUNT;
+            }
             if options.cluster.bootstrap {
                 options.cluster.max_cluster_version = scenario.initial_cluster_version;
             }
@@ -236,6 +322,7 @@ impl Run {
                 .get_network()
                 .set_latency_ms(faults::NORMAL_LATENCY_MS);
         }
+        searches::prepare_searches(&cluster, &workload, &scenario).await;
         Self {
             end_time: Instant::now() + scenario.fault_duration,
             initial_images: cluster
@@ -243,6 +330,7 @@ impl Run {
                 .iter()
                 .map(|host| host.machine.get_disk().save_image())
                 .collect(),
+            coverage: Coverage::default(),
             link_block_counts: RefCell::default(),
             held_failpoints: RefCell::default(),
             removed_node_ids: RefCell::default(),
@@ -253,6 +341,7 @@ impl Run {
             cluster,
             workload,
             monitor,
+            stores,
         }
     }
 
@@ -283,27 +372,37 @@ impl Run {
                 self.load_beside_flood(load, &refused_keys).await;
             }
         };
-        tokio::join!(
-            futures::future::join(
-                join_all((0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())),
-                self.starve_host(),
-            ),
-            futures::future::join(self.send_operator_requests(), self.split_shards()),
-            self.check_alias_swaps(),
-            self.check_recreated_collection(),
-            self.check_snapshots(),
-            // Another branch of `join!` would change the polling order, and so the runs of all seeds.
-            async {
-                self.check_index_changes().await;
-                self.check_vector_names().await;
-                refused_keys.replace(self.flood_with_writes().await);
-            },
-            async {
-                let samples = self.restore_during_faults();
-                time_samples = futures::join!(self.check_restore_writes(), samples).1;
-            },
-            load_training_points,
-        );
+        let activities = async {
+            tokio::join!(
+                futures::future::join(
+                    join_all(
+                        (0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())
+                    ),
+                    self.starve_host(),
+                ),
+                futures::future::join(self.send_operator_requests(), self.split_shards()),
+                self.check_alias_swaps(),
+                self.check_recreated_collection(),
+                self.check_snapshots(),
+                // Another branch of `join!` would change the polling order, and so the runs of all seeds.
+                async {
+                    futures::join!(
+                        self.check_index_changes(),
+                        self.check_vector_names(),
+                        async { refused_keys.replace(self.flood_with_writes().await) },
+                        self.check_searches(self.scenario.fault_duration),
+                        self.inject_store_faults(),
+                        self.inject_clock_jumps(),
+                    );
+                },
+                async {
+                    let samples = self.restore_during_faults();
+                    time_samples = futures::join!(self.check_restore_writes(), samples).1;
+                },
+                load_training_points,
+            )
+        };
+        self.record_node_paths(activities).await;
         drop(relay_checks);
         tracing::info!("all faults have ended");
         self.workload.stop_clients().await;
@@ -311,6 +410,7 @@ impl Run {
         self.recover_shards_founded_on_lost_disks().await;
         self.check_flood(&refused_keys.take()).await;
         self.finish_step().await;
+        self.check_searches(FINAL_SEARCH_DURATION).await;
         self.check_time_samples(time_samples).await;
         self.check_memory_accounts().await;
         self.check_lasting_fault().await;

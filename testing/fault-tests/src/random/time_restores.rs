@@ -5,15 +5,14 @@ use std::{sync::Arc, time::Duration};
 
 use liveshard_history::{Interval, WriteId};
 use liveshard_model::*;
-use liveshard_node::BackupStore;
 use object_store::{
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
 use tokio::time::sleep;
 
-use super::{COLLECTION_NAME, Run};
-use crate::{RECOVERY_TIMEOUT, points::*};
+use super::{COLLECTION_NAME, CoveredPath, Run};
+use crate::{RECOVERY_TIMEOUT, TestCluster, faulty_store::FaultyStore, points::*};
 
 const MAX_STEP_GAP_MS: u64 = 4000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -34,15 +33,18 @@ pub(super) struct TimeSample {
     first_later_id: WriteId,
 }
 
-pub(super) fn create_store() -> BackupStore {
+/// Gives each host its own connection to one store, and returns the connections by host index.
+pub(super) fn connect_stores(cluster: &TestCluster) -> Vec<Arc<FaultyStore>> {
     let config = ThrottleConfig {
         wait_put_per_call: STORE_LATENCY,
         wait_get_per_call: STORE_LATENCY,
         wait_list_per_call: STORE_LATENCY,
         ..ThrottleConfig::default()
     };
-    let objects = ThrottledStore::new(InMemory::new(), config);
-    BackupStore::new(Arc::new(objects), "memory://backups")
+    let objects = Arc::new(ThrottledStore::new(InMemory::new(), config));
+    (cluster.list_hosts().iter())
+        .map(|host| FaultyStore::configure_host(host, objects.clone(), "memory://backups"))
+        .collect()
 }
 
 impl Run {
@@ -179,6 +181,7 @@ impl Run {
             return_time: restore_interval.return_time,
         };
         self.workload.record_snapshot(interval, &records);
+        self.coverage.record_path(CoveredPath::TimeRestore);
         Ok(())
     }
 }

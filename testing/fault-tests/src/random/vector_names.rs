@@ -7,7 +7,7 @@ use liveshard_history::{Key, WriteId};
 use liveshard_model::*;
 use tokio::time::timeout;
 
-use super::{COLLECTION_NAME, Run, operator::REQUEST_TIMEOUT};
+use super::{COLLECTION_NAME, CoveredPath, Run, operator::REQUEST_TIMEOUT};
 use crate::{Host, points::*, vector_kinds::*};
 
 const NAME: &str = "changing";
@@ -94,6 +94,7 @@ impl Run {
         let (removal_result, write_result) =
             tokio::join!(self.change_name(NAME, vector_name, None), racing_write);
         removal_result?;
+        self.coverage.record_path(CoveredPath::VectorNameChange);
         self.check_all_hosts(vector_name, params, keys, None).await;
         match write_result {
             Err(Error::InvalidInput(_)) => Ok(()),

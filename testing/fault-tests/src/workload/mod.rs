@@ -2,15 +2,17 @@
 
 mod clients;
 mod requests;
+mod searches;
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use itertools::Itertools;
-use liveshard_history::{History, Key, Write, WriteId};
+use liveshard_history::{History, Key, Value, Write, WriteId};
 use liveshard_model::{Error, Service};
 use liveshard_runtime::Task;
 use parking_lot::Mutex;
 
+pub(crate) use self::searches::RecallCounts;
 use crate::{TestCluster, create_collection_request};
 
 /// The keys that the random clients write.
@@ -34,7 +36,11 @@ struct State {
     last_write_id: WriteId,
     /// Every key that an upsert was sent for, with the id of the last acknowledged one, or 0.
     last_upsert_ids: BTreeMap<Key, WriteId>,
+    /// The lowest id of an upsert that was sent for one of [`MUTABLE_KEYS`].
+    first_mutable_upsert_id: Option<WriteId>,
     static_point_count: u64,
+    /// The static points that no write with an unknown outcome can change.
+    known_values: BTreeMap<Key, Value>,
     in_flight_write_count: usize,
     statistics: WorkloadStatistics,
     /// A client ends after its current request once this is empty.
@@ -93,12 +99,21 @@ impl Workload {
             .collect_vec()
             .chunks(LOAD_BATCH_POINT_COUNT)
         {
-            self.cluster
-                .retry_on_hosts(|host| async move {
-                    self.write_keys(&host, keys, Write::Upsert(self.allocate_write_id()))
-                        .await
-                })
-                .await;
+            let has_failed = &Cell::new(false);
+            let upsert = self.cluster.retry_on_hosts(|host| async move {
+                let upsert_id = self.allocate_write_id();
+                let result = self.write_keys(&host, keys, Write::Upsert(upsert_id)).await;
+                result
+                    .map(|_| upsert_id)
+                    .inspect_err(|_| has_failed.set(true))
+            });
+            let value = Value {
+                upsert_id: upsert.await,
+                update_id: None,
+            };
+            if !has_failed.get() {
+                (self.state.lock().known_values).extend(keys.iter().map(|&key| (key, value)));
+            }
         }
     }
 

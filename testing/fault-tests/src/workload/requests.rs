@@ -7,7 +7,7 @@ use liveshard_model::*;
 use liveshard_node::Node;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Workload;
+use super::{MUTABLE_KEYS, Workload};
 use crate::{Host, RECOVERY_TIMEOUT, points::*};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -23,9 +23,14 @@ impl Workload {
     /// Applies `write` to the distinct `keys` in one request, and returns its highest log index.
     /// The future must not be dropped, or the history lacks the write.
     pub async fn write_keys(&self, host: &Host, keys: &[Key], write: Write) -> Result<u64> {
-        if let Write::Upsert(_) = write {
+        if let Write::Upsert(id) = write {
+            let state = &mut *self.state.lock();
             for &key in keys {
-                self.state.lock().last_upsert_ids.entry(key).or_default();
+                state.last_upsert_ids.entry(key).or_default();
+                if MUTABLE_KEYS.contains(&key) {
+                    let first_id = state.first_mutable_upsert_id.get_or_insert(id);
+                    *first_id = id.min(*first_id);
+                }
             }
         }
         let (name, request) = (self.collection_name, create_write_request(keys, write));
@@ -190,7 +195,7 @@ impl Workload {
         Ok(self.record_read(interval, covered_keys, records))
     }
 
-    fn record_read<'a>(
+    pub(super) fn record_read<'a>(
         &self,
         interval: Interval,
         covered_keys: &[Key],
@@ -207,7 +212,7 @@ impl Workload {
     }
 
     /// Records a missing collection as the absence of all keys.
-    async fn send_read<T, F>(
+    pub(super) async fn send_read<T, F>(
         &self,
         host: &Host,
         request: impl FnOnce(Arc<Node>) -> F,

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use liveshard_fault_tests::*;
+use liveshard_fault_tests::{faulty_store::Fault, *};
 use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
 use tokio::time::sleep;
 
-use crate::{backups::list_backups, faulty_store::Fault, fixture::*, time_restores::*};
+use crate::{backups::list_backups, fixture::*, time_restores::*};
 
 const HOUR_MS: i64 = 3_600_000;
 const PAUSE_MS: i64 = 4000;

@@ -2,23 +2,22 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_fault_tests::*;
+use liveshard_fault_tests::{
+    faulty_store::{Fault, FaultyStore},
+    *,
+};
 use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
 use tokio::time::sleep;
 
-use crate::{
-    faulty_store::{Fault, FaultyStore},
-    fixture::*,
-    time_restores::*,
-};
+use crate::{fixture::*, time_restores::*};
 
 impl Fixture {
     pub async fn connect_all_hosts(&self) -> Vec<Arc<FaultyStore>> {
         let mut stores = Vec::new();
         for host in self.cluster.list_hosts() {
-            stores.push(FaultyStore::connect_host(self, &host).await);
+            stores.push(self.connect_faulty_store(&host).await);
         }
         stores
     }
@@ -115,7 +114,7 @@ fn backlog_and_large_entries_span_several_segments() {
         let fixture = Fixture::start(&simulation, 1, 10).await;
         let host = fixture.cluster.get_host(0);
         host.update_options(|options| options.storage = Default::default());
-        let store = FaultyStore::connect_host(&fixture, &host).await;
+        let store = fixture.connect_faulty_store(&host).await;
         set_schedule(&host, Some(DAILY_POLICY)).await.unwrap();
         store.set_fault(Fault::RefusedWrite, "logs");
         let mut states = Vec::new();

@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_fault_tests::*;
+use liveshard_fault_tests::{faulty_store::Fault, *};
 use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_node::Node;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use tokio::time::sleep;
 
-use crate::{backups::list_backups, faulty_store::Fault, fixture::*, time_restores::*};
+use crate::{backups::list_backups, fixture::*, time_restores::*};
 
 async fn read_records(host: &Host, name: &'static str) -> Vec<Record> {
     let request = ScrollRequest {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_fault_tests::*;
+use liveshard_fault_tests::{faulty_store::Fault, *};
 use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_node::BackupStore;
@@ -14,7 +14,6 @@ use tokio::time::sleep;
 
 use crate::{
     backups::{delete_backup, list_backups, verify_backup},
-    faulty_store::{Fault, FaultyStore},
     fixture::*,
     store_faults::corrupt_object,
     time_restores::*,
@@ -372,7 +371,7 @@ fn store_that_forbids_reads_of_missing_objects_takes_and_deletes_backups() {
     run_simulation(21, async |simulation| {
         let fixture = Fixture::start(&simulation, 1, 100).await;
         let host = fixture.cluster.get_host(0);
-        (FaultyStore::connect_host(&fixture, &host).await).set_fault(Fault::HiddenAbsence, "");
+        (fixture.connect_faulty_store(&host).await).set_fault(Fault::HiddenAbsence, "");
         let backup = create_backup(host.clone()).await.unwrap();
         set_schedule(&host, Some(DAILY_POLICY)).await.unwrap();
         delete_backup(&host, &backup).await;
@@ -430,7 +429,7 @@ fn one_node_without_the_store_stops_neither_backups_nor_the_archive() {
                 states.push(fixture.write_and_save(id..id + 20, Write::Upsert(id)).await);
             }
             assert!(list_backups(&host).await.len() >= 3);
-            FaultyStore::connect_host(&fixture, &faulty_host).await;
+            fixture.connect_faulty_store(&faulty_host).await;
             for state in &states {
                 fixture.check_restore(state).await;
             }

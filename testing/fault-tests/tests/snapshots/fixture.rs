@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, Host, RECOVERY_TIMEOUT, TestCluster, Workload, create_point,
+    faulty_store::FaultyStore,
 };
 use liveshard_model::*;
 use liveshard_node::{BackupOptions, BackupStore};
@@ -53,6 +54,14 @@ impl Fixture {
             workload,
             objects,
         }
+    }
+
+    /// Restarts `host` with a new connection to the store.
+    pub async fn connect_faulty_store(&self, host: &Host) -> Arc<FaultyStore> {
+        let store = FaultyStore::configure_host(host, self.objects.clone(), STORE_URL);
+        host.restart_process();
+        self.cluster.wait_for_convergence().await;
+        store
     }
 
     pub fn hold_failpoints(&self, name: &str) -> Vec<Failpoint> {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
+use liveshard_fault_tests::faulty_store::{Fault, FaultyStore};
 use liveshard_model::*;
 use liveshard_node::BackupStore;
 use liveshard_simulator::run_simulation;
@@ -11,7 +12,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     backups::{delete_backup, list_backups, verify_backup},
-    faulty_store::{Fault, FaultyStore},
     fixture::*,
     store_faults::corrupt_object,
 };
@@ -21,7 +21,7 @@ const ARCHIVE_NAME: &str = "archive.snapshot";
 async fn connect_all_hosts(fixture: &Fixture) -> Vec<Arc<FaultyStore>> {
     let mut stores = Vec::new();
     for host in fixture.cluster.list_hosts() {
-        stores.push(FaultyStore::connect_host(fixture, &host).await);
+        stores.push(fixture.connect_faulty_store(&host).await);
     }
     stores
 }
@@ -37,7 +37,7 @@ fn listing_reads_only_the_plans_of_backups_without_a_valid_summary() {
     run_simulation(1, async |simulation| {
         let fixture = Fixture::start(&simulation, 3, 100).await;
         let host = fixture.cluster.get_host(0);
-        let store = FaultyStore::connect_host(&fixture, &host).await;
+        let store = fixture.connect_faulty_store(&host).await;
         let mut backups = Vec::new();
         for index in 0..4 {
             backups.push(create_backup(host.clone()).await.unwrap());
@@ -228,7 +228,7 @@ fn archive_download_resumes_while_it_makes_progress() {
     run_simulation(6, async |simulation| {
         let fixture = Fixture::start(&simulation, 3, 100).await;
         let host = fixture.cluster.get_host(0);
-        let store = FaultyStore::connect_host(&fixture, &host).await;
+        let store = fixture.connect_faulty_store(&host).await;
         let (path, archive) = (ARCHIVE_NAME.into(), create_archive(&fixture).await);
         let upload_archive = || fixture.objects.put(&path, archive.clone().into());
         upload_archive().await.unwrap();

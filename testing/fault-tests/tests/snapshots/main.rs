@@ -7,7 +7,6 @@ mod archive_losses;
 mod archived_splits;
 mod backups;
 mod disk_space;
-mod faulty_store;
 mod fixture;
 mod history;
 mod holders;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use liveshard_fault_tests::faulty_store::Fault;
 use liveshard_model::*;
 use liveshard_simulator::run_simulation;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -9,7 +10,6 @@ use tokio::time::sleep;
 
 use crate::{
     backups::{delete_backup, list_backups, verify_backup},
-    faulty_store::{Fault, FaultyStore},
     fixture::*,
 };
 
@@ -19,7 +19,7 @@ fn backup_is_not_deleted_after_a_failed_write_of_its_completion() {
         run_simulation(1, async |simulation| {
             let fixture = Fixture::start(&simulation, 3, 100).await;
             let [coordinator, observer] = [0, 1].map(|index| fixture.cluster.get_host(index));
-            let store = FaultyStore::connect_host(&fixture, &coordinator).await;
+            let store = fixture.connect_faulty_store(&coordinator).await;
             store.set_fault(fault, "completed");
             let result = create_backup(coordinator).await;
             store.clear_fault();
@@ -42,7 +42,7 @@ fn deletion_keeps_the_files_of_a_backup_whose_plan_it_cannot_see() {
         run_simulation(2, async |simulation| {
             let fixture = Fixture::start(&simulation, 3, 300).await;
             let host = fixture.cluster.get_host(0);
-            let store = FaultyStore::connect_host(&fixture, &host).await;
+            let store = fixture.connect_faulty_store(&host).await;
             let parent = create_backup(host.clone()).await.unwrap();
             let backup = create_backup(host.clone()).await.unwrap();
             assert!(backup.uploaded_bytes < backup.size_bytes);
@@ -95,7 +95,7 @@ fn backup_does_not_reuse_an_object_whose_read_has_failed() {
         run_simulation(3, async |simulation| {
             let fixture = Fixture::start(&simulation, 3, 300).await;
             let [reader, host] = [1, 2].map(|index| fixture.cluster.get_host(index));
-            let store = FaultyStore::connect_host(&fixture, &reader).await;
+            let store = fixture.connect_faulty_store(&reader).await;
             let (parent, object) = create_incremental_backup(&fixture).await;
             match is_corrupt {
                 true => corrupt_object(&fixture, &object).await,
@@ -198,7 +198,7 @@ fn backup_shares_no_object_that_a_failed_verification_has_skipped() {
         run_simulation(6, async |simulation| {
             let fixture = Fixture::start(&simulation, 3, 300).await;
             let host = fixture.cluster.get_host(0);
-            let store = FaultyStore::connect_host(&fixture, &host).await;
+            let store = fixture.connect_faulty_store(&host).await;
             sleep(Duration::from_secs(10)).await;
             let first_backup = create_backup(host.clone()).await.unwrap();
             for object in fixture.list_objects("files").await {
@@ -266,7 +266,7 @@ fn backup_is_deleted_after_a_failed_write_of_its_plan() {
     run_simulation(9, async |simulation| {
         let fixture = Fixture::start(&simulation, 3, 100).await;
         let host = fixture.cluster.get_host(0);
-        let store = FaultyStore::connect_host(&fixture, &host).await;
+        let store = fixture.connect_faulty_store(&host).await;
         store.set_fault(Fault::LostWriteResponse, "plans");
         create_backup(host.clone()).await.unwrap_err();
         assert_eq!(list_backups(&host).await, []);

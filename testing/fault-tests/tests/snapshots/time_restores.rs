@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use liveshard_fault_tests::*;
+use liveshard_fault_tests::{faulty_store::Fault, *};
 use liveshard_history::Write;
 use liveshard_model::*;
 use liveshard_replica::ShardCommand;
@@ -14,7 +14,6 @@ use tokio::time::sleep;
 
 use crate::{
     backups::{delete_backup, list_backups},
-    faulty_store::{Fault, FaultyStore},
     fixture::*,
 };
 
@@ -447,7 +446,7 @@ fn failed_first_backup_leaves_no_schedule() {
     run_simulation(9, async |simulation| {
         let fixture = Fixture::start(&simulation, 3, 10).await;
         let host = fixture.cluster.get_host(0);
-        let store = FaultyStore::connect_host(&fixture, &host).await;
+        let store = fixture.connect_faulty_store(&host).await;
         store.set_fault(Fault::RefusedWrite, "plans");
         assert_error_contains(
             set_schedule(&host, Some(DAILY_POLICY)).await,

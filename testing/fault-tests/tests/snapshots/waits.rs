@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, Workload};
+use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, Workload, faulty_store::Fault};
 use liveshard_model::*;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    faulty_store::{Fault, FaultyStore},
-    fixture::*,
-};
+use crate::fixture::*;
 
 /// Far above the duration of an undisturbed operation, and below the timeout of a store's read.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -56,7 +53,7 @@ fn restore_from_a_hung_store_does_not_delay_that_of_a_snapshot() {
 
             host.machine
                 .set_available_memory_bytes(available_memory_bytes);
-            let store = FaultyStore::connect_host(&fixture, &host).await;
+            let store = fixture.connect_faulty_store(&host).await;
             store.set_fault(
                 Fault::HungRead,
                 &format!("files/{}/{codebook_hash}", backup.name),

@@ -12,17 +12,16 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use liveshard_fault_tests::Host;
 use liveshard_node::BackupStore;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload,
-    PutResult, Result, memory::InMemory, path::Path,
+    PutResult, Result, path::Path,
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::fixture::{Fixture, STORE_URL};
+use crate::Host;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -49,26 +48,24 @@ pub enum Fault {
 
 #[derive(Debug)]
 pub struct FaultyStore {
-    objects: Arc<InMemory>,
+    objects: Arc<dyn ObjectStore>,
     fault: Mutex<Option<(Fault, Path)>>,
     read_paths: Mutex<Vec<Path>>,
     misses_idle_segment: Arc<Mutex<bool>>,
 }
 
 impl FaultyStore {
-    /// Restarts `host` with a new connection.
-    pub async fn connect_host(fixture: &Fixture, host: &Host) -> Arc<Self> {
+    /// Gives `host` a new connection to `objects`, from its next start.
+    pub fn configure_host(host: &Host, objects: Arc<dyn ObjectStore>, url: &str) -> Arc<Self> {
         let store = Arc::new(Self {
-            objects: fixture.objects.clone(),
+            objects,
             fault: Mutex::default(),
             read_paths: Mutex::default(),
             misses_idle_segment: Arc::default(),
         });
         host.update_options(|options| {
-            options.backup.store = Some(BackupStore::new(store.clone(), STORE_URL))
+            options.backup.store = Some(BackupStore::new(store.clone(), url))
         });
-        host.restart_process();
-        fixture.cluster.wait_for_convergence().await;
         store
     }
 
@@ -102,21 +99,25 @@ impl FaultyStore {
         if !(self.find_prefix(fault)).is_some_and(|prefix| path.prefix_matches(&prefix)) {
             return Ok(());
         }
-        let (path, source) = (path.to_string(), format!("{fault:?}").into());
-        Err(match fault {
-            Fault::MissingObject => Error::NotFound { path, source },
-            Fault::HiddenAbsence => Error::PermissionDenied { path, source },
-            _ => Error::Generic {
-                store: "FaultyStore",
-                source,
-            },
-        })
+        Err(create_error(fault, path))
+    }
+}
+
+fn create_error(fault: Fault, path: &Path) -> Error {
+    let (path, source) = (path.to_string(), format!("{fault:?}").into());
+    match fault {
+        Fault::MissingObject => Error::NotFound { path, source },
+        Fault::HiddenAbsence => Error::PermissionDenied { path, source },
+        _ => Error::Generic {
+            store: "FaultyStore",
+            source,
+        },
     }
 }
 
 impl fmt::Display for FaultyStore {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.objects.fmt(formatter)
+        fmt::Display::fmt(&self.objects, formatter)
     }
 }
 
@@ -156,8 +157,10 @@ impl ObjectStore for FaultyStore {
             return pending().await;
         }
         self.inject_fault(Fault::MissingObject, path)?;
-        if self.objects.head(path).await.is_err() {
-            self.inject_fault(Fault::HiddenAbsence, path)?;
+        if let Err(error) = self.inject_fault(Fault::HiddenAbsence, path)
+            && self.objects.head(path).await.is_err()
+        {
+            return Err(error);
         }
         if options.head {
             return self.objects.get_opts(path, options).await;
@@ -172,7 +175,7 @@ impl ObjectStore for FaultyStore {
                 if result.range.end - result.range.start > byte_count as u64 =>
             {
                 let content = self.objects.get_range(path, result.range.clone()).await?;
-                let error = self.inject_fault(fault, path).unwrap_err();
+                let error = create_error(fault, path);
                 let parts = [Ok(content.slice(..byte_count)), Err(error)];
                 result.payload = GetResultPayload::Stream(stream::iter(parts).boxed());
             }
