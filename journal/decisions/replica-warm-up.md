@@ -51,7 +51,7 @@ In the second of the cutovers, a new node now reads 1 to 4 MiB from its disk ins
 **The gain of each change in latency is unknown.** Two attempts repeated the drain in one cluster, with one switch per change.
 
 - The first moved the replicas back to the drained nodes, which also coordinate searches. Each of those cutovers overloaded the cluster, whatever the switches, and it
-  stayed at 90% to 100% CPU until the next drain had ended. The cause was not found. So a cutover onto nodes that are already busy is still a risk at this load.
+  stayed at 90% to 100% CPU until the next drain had ended. The probable cause is that [such a drain split the replica sets](../bugs/transfers/drain-splits-replica-sets.md#nodes-that-are-not-new).
 - In the second, the host withheld so much CPU time that the capacity trials chose 129 searches/s.
 
 Their disk counters are usable. Each cell is the MiB that a new node read in the slowest second around the cutovers.

@@ -32,3 +32,14 @@ cutovers was 0.98 and 1.07 times the steady one. That class does not act after a
 **Test.** `draining_a_rack_node_by_node_splits_no_replica_set`, which fails without the fix.
 
 **Limit.** A rebuild without a new node still gives each shard to the emptiest node, which splits the lost node's sets.
+
+## Nodes that are not new
+
+**How it showed.** In [a benchmark](../../decisions/replica-warm-up.md#result), each drain back onto previously drained nodes left the cluster at 90% to 100% CPU.
+
+**Cause.** Only nodes with a pending fill received aligned replicas. With that benchmark's 15 nodes and 20 shards, the planner turned 5 replica sets into 20, and a search scans each set separately.
+Wrong guess, at the time: that the cutovers overloaded nodes which also coordinate searches. The benchmark was not run again, so a further cause is not ruled out.
+
+**Fix.** If no new node has room, a drain aligns on the candidates that have fewer replicas than the nodes which keep the shard. None of them ends with more replicas than those nodes.
+
+**Test.** `drain_onto_previously_drained_nodes_splits_no_replica_set`.

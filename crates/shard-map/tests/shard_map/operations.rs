@@ -118,13 +118,47 @@ fn replacing_every_rack_keeps_the_cover_small() {
     }
 }
 
+fn count_replica_sets(fixture: &Fixture) -> usize {
+    let sets = (fixture.map.iter_shards())
+        .map(|shard| shard.list_node_ids().into_iter().sorted().collect_vec());
+    sets.unique().count()
+}
+
+#[test]
+fn drain_onto_previously_drained_nodes_splits_no_replica_set() {
+    let set_draining = |fixture: &mut Fixture, node_ids: &[NodeId], is_draining| {
+        let command = OperationCommand::SetDraining {
+            node_ids: node_ids.iter().copied().collect(),
+            is_draining,
+        };
+        run_operation(fixture, command);
+        fixture.run_until_idle();
+    };
+    for (node_count, shard_count) in [(15, 20), (6, 12), (12, 64)] {
+        for drained_count in [node_count, 1] {
+            let mut fixture = Fixture::new(node_count, 3).with_collection(shard_count, 3);
+            let expected_count = count_replica_sets(&fixture);
+            let indexes = (0..node_count).step_by(3);
+            let old_ids = Vec::from_iter(indexes.clone().map(|index| NodeId(index as u64 + 1)));
+            let new_ids = Vec::from_iter(
+                indexes.map(|index| fixture.join_node(create_location(node_count + index, 0))),
+            );
+            set_draining(&mut fixture, &old_ids, true);
+            set_draining(&mut fixture, &old_ids, false);
+            for node_ids in new_ids.chunks(drained_count) {
+                set_draining(&mut fixture, node_ids, true);
+            }
+            assert_eq!(
+                (count_replica_sets(&fixture), fixture.count_replicas().len()),
+                (expected_count, node_count),
+                "{node_count} nodes, {drained_count} at a time"
+            );
+        }
+    }
+}
+
 #[test]
 fn draining_a_rack_node_by_node_splits_no_replica_set() {
-    let count_replica_sets = |fixture: &Fixture| {
-        let sets = (fixture.map.iter_shards())
-            .map(|shard| shard.list_node_ids().into_iter().sorted().collect_vec());
-        sets.unique().count()
-    };
     for (node_count, shard_count) in [(6, 12), (15, 20), (12, 64)] {
         for awaits_each_drain in [false, true] {
             let mut fixture = Fixture::new(node_count, 3).with_collection(shard_count, 3);

@@ -166,10 +166,12 @@ impl Scheduler<'_> {
             planner.map.nodes[&id].is_fill_pending
                 || old_ids.as_ref().is_some_and(|ids| !ids.contains(&id))
         };
-        let mut new_nodes: BTreeMap<_, _> = (candidate_ids.iter())
-            .filter(|&&id| is_new(id) && planner.is_reachable(id))
-            .map(|&id| (id, Counts::default()))
-            .collect();
+        let mut new_ids = self.iter_reused_nodes(shard, candidate_ids).collect_vec();
+        if new_ids.is_empty() || new_ids.iter().any(|&id| is_new(id)) {
+            new_ids = candidate_ids.to_vec();
+            new_ids.retain(|&id| is_new(id) && planner.is_reachable(id));
+        }
+        let mut new_nodes = BTreeMap::from_iter(new_ids.iter().map(|&id| (id, Counts::default())));
         let new_count = NonZeroUsize::new(new_nodes.len())?;
         let draining_racks: BTreeSet<_> = (planner.map.nodes.values())
             .filter(|node| node.state == NodeState::Draining)
@@ -220,6 +222,24 @@ impl Scheduler<'_> {
             })
             .max_by_key(|(_, counts)| counts.shared_count)
             .map(|(node_id, _)| node_id)
+    }
+
+    /// In a drain, returns the candidates with fewer replicas than each node that keeps `shard`, as after
+    /// an earlier drain. They count as new unless one of them really is.
+    fn iter_reused_nodes(
+        &self,
+        shard: &Shard,
+        candidate_ids: &[NodeId],
+    ) -> impl Iterator<Item = NodeId> {
+        let (planner, count_replicas) = (self.planner, |id| self.get_load(id).replica_count);
+        let min_kept_count = (shard.replicas.iter().map(|replica| replica.node_id))
+            .filter(|&id| planner.has_state(id, NodeState::Active))
+            .map(count_replicas)
+            .min()
+            .filter(|_| self.find_draining_node(shard).is_some());
+        (candidate_ids.iter().copied()).filter(move |&id| {
+            Some(count_replicas(id)) < min_kept_count && planner.is_reachable(id)
+        })
     }
 
     pub(super) fn iter_candidates(&self, shard: &Shard) -> impl Iterator<Item = NodeId> {
