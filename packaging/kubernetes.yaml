@@ -77,8 +77,8 @@ spec:
             failureThreshold: 12
           resources:
             requests: { cpu: "2", memory: 8Gi }
-            # Without a limit, the node sizes its budgets from the memory of the whole host.
-            limits: { memory: 8Gi }
+            # Without limits, the node sizes its thread pools and budgets for the whole host.
+            limits: { cpu: "2", memory: 8Gi }
           volumeMounts:
             - { name: data, mountPath: /var/lib/liveshard }
   volumeClaimTemplates:

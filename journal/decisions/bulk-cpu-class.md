@@ -14,7 +14,7 @@ transfers, snapshots and scrubs.
 - A step starts only while a foreground thread is parked. The executor's park hook wakes the waiters through a futex, so no lock is shared.
 - A thread runs at nice 10, and yields after 300 µs of CPU time.
 - After waiting for 32 times its last slice, a thread gets another one. That is 3% of a CPU, so nothing starves.
-- Under a CPU quota, the gate also closes while the process has used over 85% of its CPUs.
+- Under a CPU quota, the gate also closes while the process has used over 85% of its CPUs, [fractions included](../bugs/transfers/cpu-quotas-and-requests.md).
 
 Flushes, merges and the opening of replicas stay at nice 10 without the gate, because their jobs have no short steps.
 
@@ -40,7 +40,6 @@ spare bandwidth. With the three limits these were 12 to 17 ms, and 8 to 9 s at 7
 
 ## Limits
 
-- A quota below one CPU counts as one, so the bucket does not act.
 - A large step, such as the checksum of a chunk, can exceed the slice.
 - Only the foreground executor closes the gate. The query and apply pools rely on the nice value.
 - A saturated network is bounded only by the short send buffer. The removed limit also reacted to it, and no run had a real network.

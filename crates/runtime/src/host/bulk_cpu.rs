@@ -19,6 +19,8 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
+use super::cgroups::read_cpu_quota;
+
 /// A thread yields after this much CPU time. The kernel would end its time slice only at the next
 /// tick, and a foreground thread that has woken up would wait for up to 4 ms.
 const SLICE: Duration = Duration::from_micros(300);
@@ -38,10 +40,10 @@ const QUOTA_BURST: Duration = Duration::from_millis(10);
 static GATE: OnceLock<Gate> = OnceLock::new();
 
 /// Returns the gate by which the busy threads of the foreground executor suspend bulk work.
-pub(super) fn install_gate(core_count: usize) -> io::Result<&'static Gate> {
-    // Only a quota makes the two counts differ.
-    let has_quota = core_count < sched_getaffinity(None)?.count() as usize;
-    Ok(GATE.get_or_init(|| Gate::new(has_quota.then_some(core_count))))
+pub(super) fn install_gate() -> io::Result<&'static Gate> {
+    let cpu_count = f64::from(sched_getaffinity(None)?.count());
+    let quota_cpus = read_cpu_quota().filter(|&cpus| cpus < cpu_count);
+    Ok(GATE.get_or_init(|| Gate::new(quota_cpus)))
 }
 
 /// Blocks until the calling thread may start a step of bulk work, and returns whether it waited.
@@ -135,16 +137,16 @@ pub(super) struct Gate {
 }
 
 impl Gate {
-    pub fn new(quota_cpu_count: Option<usize>) -> Self {
-        let create_bucket = |cpu_count| QuotaBucket {
-            cpus: MAX_QUOTA_SHARE * cpu_count as f64,
+    pub fn new(quota_cpus: Option<f64>) -> Self {
+        let create_bucket = |cpus: f64| QuotaBucket {
+            cpus: MAX_QUOTA_SHARE * cpus,
             charged_cpu_time: read_cpu_time(ClockId::ProcessCPUTime),
             resume_time: Instant::now(),
         };
         Self {
             idle_thread_count: AtomicU32::new(0),
             waiter_count: AtomicU32::new(0),
-            quota: quota_cpu_count.map(create_bucket).map(Mutex::new),
+            quota: quota_cpus.map(create_bucket).map(Mutex::new),
         }
     }
 

@@ -115,7 +115,7 @@ impl ForegroundExecutor {
     /// [`crate::Executor::Foreground`] of each later [`crate::Runtime`].
     pub fn start() -> io::Result<&'static Self> {
         let core_count = thread::available_parallelism()?.get();
-        let executor = Self::start_threads(core_count, install_gate(core_count)?)?;
+        let executor = Self::start_threads(core_count, install_gate()?)?;
         Ok(SERVER_EXECUTOR.get_or_init(|| executor))
     }
 

@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     path::Path,
-    sync::{LazyLock, OnceLock},
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -14,18 +14,11 @@ use procfs::{
     process::{MountInfo, Process},
 };
 
+use super::cgroups::{CGROUP_MOUNTS, list_directories};
 use crate::MemorySample;
 
 static INITIAL_ANONYMOUS_BYTES: OnceLock<u64> = OnceLock::new();
 static LAST_COMPLETE_SAMPLE: Mutex<Option<MemorySample>> = Mutex::new(None);
-
-static CGROUP_MOUNTS: LazyLock<Vec<MountInfo>> = LazyLock::new(|| {
-    let mounts = Process::myself().and_then(|process| process.mountinfo());
-    let mounts = mounts.into_iter().flatten();
-    mounts
-        .filter(|mount| mount.fs_type.starts_with("cgroup"))
-        .collect()
-});
 
 /// What counts toward a limit of version 2, and is no cache. Version 1 counts socket buffers apart.
 const UNRECLAIMABLE_STATISTICS: [&str; 5] = [
@@ -120,28 +113,17 @@ fn compute_evictable_arc_bytes(statistics: &str) -> u64 {
     }
 }
 
-/// Lowers `sample` to the limit and the headroom of `cgroup` and its ancestors in `mount`. A container
-/// may have mounted only a subtree of the hierarchy.
+/// Lowers `sample` to the limit and the headroom of `cgroup` and its ancestors in `mount`.
 fn apply_cgroup_limits(
     mount: &MountInfo,
     cgroup: &ProcessCGroup,
     sample: &mut MemorySample,
 ) -> io::Result<()> {
     let (limit_file_names, statistics): (&[_], &[_]) = match mount.fs_type.as_str() {
-        "cgroup2" if cgroup.hierarchy == 0 => {
-            (&["memory.max", "memory.high"], &UNRECLAIMABLE_STATISTICS)
-        }
-        "cgroup"
-            if cgroup.controllers.iter().any(|name| name == "memory")
-                && mount.super_options.contains_key("memory") =>
-        {
-            (&["memory.limit_in_bytes"], &["total_rss"])
-        }
-        _ => return Ok(()),
+        "cgroup2" => (&["memory.max", "memory.high"], &UNRECLAIMABLE_STATISTICS),
+        _ => (&["memory.limit_in_bytes"], &["total_rss"]),
     };
-    let path = Path::new(&cgroup.pathname).strip_prefix(&mount.root);
-    for ancestor in path.unwrap_or(Path::new("")).ancestors() {
-        let directory = mount.mount_point.join(ancestor);
+    for directory in list_directories(mount, cgroup, "memory") {
         let read_file = |name| read_optional_file(&directory.join(name));
         let mut limit_bytes = u64::MAX;
         for &name in limit_file_names {

@@ -3,6 +3,7 @@
 
 mod bulk_cpu;
 mod bulk_scheduler;
+mod cgroups;
 mod descriptors;
 mod disk;
 mod file;
