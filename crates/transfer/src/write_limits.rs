@@ -7,6 +7,7 @@ use liveshard_model::{CollectionId, Error, GlobalShardId, ReplicaCondition, Resu
 use liveshard_runtime::{ProportionalSemaphore, RateLimiter};
 use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::SemaphorePermit,
@@ -29,6 +30,9 @@ const MEMORY_BYTES_PER_WAITING_BYTE: usize = 16;
 const MAX_WAITING_BYTES: usize = 2 << 30;
 /// A smaller write counts as this size, which bounds the number of delayed writes.
 const MIN_DELAYED_WRITE_BYTES: usize = 64 << 10;
+/// For this long after its leader's refusal, a coordinator sends no new request to a shard. It exceeds
+/// the delay between two attempts, so the refused commands take the room that becomes free.
+const REFUSAL_DURATION: Duration = Duration::from_secs(2);
 const WRITE_RATE_ABORT_REASON: &str = "The shard's writes outpace the copy, although they are delayed. Raise the throttle, or slow the writers";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,6 +55,8 @@ struct ActiveLimit {
     limiter: Arc<RateLimiter>,
     max_delay: Duration,
     expiry_time: Instant,
+    /// When the shard's leader last refused a command of this coordinator.
+    refusal_time: Arc<Mutex<Option<Instant>>>,
 }
 
 /// The limits of all shards of the cluster.
@@ -102,12 +108,14 @@ impl WriteLimits {
         byte_count: usize,
         has_growth: impl Fn(GlobalShardId) -> bool,
     ) -> Result<Option<SemaphorePermit<'_>>> {
-        let Some(shard_key) = self
-            .limits
-            .load()
-            .keys()
-            .copied()
-            .find(|&key| has_growth(key))
+        let limits = self.limits.load();
+        let is_refusing = |limit: &ActiveLimit| {
+            (limit.refusal_time.lock()).is_some_and(|time| time.elapsed() < REFUSAL_DURATION)
+        };
+        let Some((is_refused, shard_key)) = (limits.iter())
+            .filter(|&(&key, _)| has_growth(key))
+            .map(|(&key, limit)| (is_refusing(limit), key))
+            .max()
         else {
             return Ok(None);
         };
@@ -117,12 +125,21 @@ impl WriteLimits {
             MEMORY_BYTES_PER_WAITING_BYTE,
             MAX_WAITING_BYTES,
         );
+        let permit = permit.filter(|_| !is_refused);
         permit.map(Some).ok_or_else(|| {
             Error::Overloaded(format!(
                 "The writes to shard {} outpace the copy of one of its replicas. Retry later, or raise the transfer throttle",
                 shard_key.shard_id
             ))
         })
+    }
+
+    /// A coordinator calls it when the shard's leader could not delay a command. Further requests are then
+    /// refused as a whole, instead of after their other shards have applied them.
+    pub fn record_refusal(&self, global_shard_id: GlobalShardId) {
+        if let Some(limit) = self.limits.load().get(&global_shard_id) {
+            *limit.refusal_time.lock() = Some(Instant::now());
+        }
     }
 
     /// The shard's leader calls it before it proposes a command of `byte_count` bytes. Returns false at
@@ -144,13 +161,15 @@ impl WriteLimits {
     }
 
     fn renew_limit(&self, LimitWrites(global_shard_id, limit): LimitWrites) {
-        let limiter =
-            (self.limits.load().get(&global_shard_id)).map(|active| active.limiter.clone());
-        if limiter.is_none() {
+        let previous = (self.limits.load().get(&global_shard_id))
+            .map(|active| (active.limiter.clone(), active.refusal_time.clone()));
+        if previous.is_none() {
             tracing::warn!(shard_key = %global_shard_id, ?limit, "delaying upserts, because they outpace a copy");
         }
+        let (limiter, refusal_time) = previous.unwrap_or_default();
         let active = ActiveLimit {
-            limiter: limiter.unwrap_or_default(),
+            limiter,
+            refusal_time,
             max_delay: limit.max_delay,
             expiry_time: Instant::now() + LIMIT_TIMEOUT,
         };

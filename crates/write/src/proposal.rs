@@ -140,6 +140,9 @@ pub async fn propose_to_shard(
         };
         attempt_count += 1;
         may_take_effect |= failure.may_take_effect();
+        if let ProposalFailure::CopyOutpaced = failure {
+            (proposer.reconciler.get_write_limits()).record_refusal(global_shard_id);
+        }
         if failure.find_capacity_remedy().is_some() || matches!(failure, ProposalFailure::Timeout) {
             break (node_id, failure);
         }

@@ -17,3 +17,16 @@ attempt, and the coordinator had computed its timeout only once. Each attempt no
 **Test.** `rebuild_beside_more_writes_than_its_leader_can_delay_ends`.
 
 **Cost.** A new refusal in cluster version 4. The other shards of a refused request may have applied their parts.
+
+## Refusals after other shards had applied their parts
+
+**How it showed.** In that test, 541 of 2,004 requests got 429 only from the leader, after at least 10 s of retries. A request to several shards has by then applied its other parts.
+
+**Cause.** New requests competed with the retries for the leader's room.
+
+**Fix.** For 2 s after a leader's refusal, the coordinator refuses new requests to that shard as a whole. The test now limits the leader's final refusals to 1% of the successes, and had none.
+
+**Cost.** Clients get 429 at once instead of waiting: 17,015 times, with a retry every 3 s. In that one run, 3.1 instead of 3.5 requests succeeded per second, and the rebuild took 574 instead of 413 s.
+
+**What remains.** A copy that is slower than its shard's writes can end only if they slow down, so the delays, the refusals and the abort of a move stay. A burst that reaches the leader before its
+first refusal can still fail in part. Ruling that out needs a reservation on all shards before any applies, which was not built.

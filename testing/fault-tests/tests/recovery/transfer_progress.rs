@@ -328,6 +328,9 @@ fn rebuild_beside_more_writes_than_its_leader_can_delay_ends() {
         hosts[2].machine.kill_process();
 
         let deadline = Instant::now() + Duration::from_secs(1800);
+        // The coordinator refuses a request as a whole, and the leader after other shards could apply it.
+        let counts = [0; 3].map(Cell::new);
+        let [success_count, whole_count, late_count] = &counts;
         let writers = (0..128).map(async |index| {
             let first_key = 2 * FIRST_STATIC_KEY + index * BATCH_POINT_COUNT;
             while has_replica(&cluster, NAME, lost_id) {
@@ -342,10 +345,25 @@ fn rebuild_beside_more_writes_than_its_leader_can_delay_ends() {
                     matches!(result, Ok(_) | Err(Error::Overloaded(_))),
                     "{result:?}"
                 );
+                let counter = match result {
+                    Ok(_) => success_count,
+                    Err(error) if error.to_string().contains("outpace the copy") => whole_count,
+                    Err(_) => late_count,
+                };
+                counter.set(counter.get() + 1);
                 sleep(Duration::from_secs(3)).await;
             }
         });
         futures::future::join_all(writers).await;
+        let [success_count, whole_count, late_count] = counts.map(Cell::into_inner);
+        assert!(
+            success_count > 0 && whole_count > 0,
+            "{success_count}, {whole_count}"
+        );
+        assert!(
+            late_count <= success_count / 100,
+            "{late_count} refusals by the leader"
+        );
     });
 }
 
