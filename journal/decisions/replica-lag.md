@@ -43,8 +43,7 @@ causes fewer.
 - It yields only if the other voters form a quorum and none of that quorum avoids the leadership. So a saturated network moves each
   leadership once, and an orderly stop still has a successor.
 
-**Limits.** If the links of both followers are slow, the leadership moves to one of them for 5 minutes. A link that carries the window of 4 MiB
-to each follower within 400 ms is never detected, even if it is saturated.
+[Two further rules](../bugs/network/slow-links-and-leaders.md) cover a saturated link that is too fast for that delay, and slow links of both followers.
 
 ## Replacement
 

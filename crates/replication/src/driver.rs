@@ -141,7 +141,8 @@ impl Driver {
     pub fn handle_message(&mut self, sender: Member, message: Message) {
         if message.term >= self.raft.get_term() {
             self.lags.record_received_message(&message.body);
-            self.congestion.record_received_message(&message.body);
+            self.congestion
+                .record_received_message(sender, &message.body);
         }
         self.raft.handle_message(sender, message);
     }

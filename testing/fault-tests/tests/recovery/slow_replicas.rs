@@ -28,8 +28,21 @@ struct Feed {
 
 impl Feed {
     fn start(cluster: &TestCluster, name: &'static str, host: &Host) -> Self {
+        Self::start_scaled(cluster, name, host, 1)
+    }
+
+    /// Each write is `size_factor` times as large.
+    fn start_scaled(
+        cluster: &TestCluster,
+        name: &'static str,
+        host: &Host,
+        size_factor: u64,
+    ) -> Self {
         let max_latency = Arc::new(Mutex::new(Duration::ZERO));
-        let padding = ("padding".to_owned(), "x".repeat(WRITE_BYTES).into());
+        let padding = (
+            "padding".to_owned(),
+            "x".repeat(WRITE_BYTES * size_factor as usize).into(),
+        );
         let payload = Payload::from_object(&JsonObject::from_iter([padding]));
         let (spawner, host, shared_latency) = (cluster.clone(), host.clone(), max_latency.clone());
         let task = cluster.spawn_task(async move {
@@ -185,6 +198,57 @@ fn leader_behind_a_slow_link_yields_and_returns_only_after_a_backoff() {
         drop(feed);
         wait_until(2 * RECOVERY_TIMEOUT, || is_leader(&cluster, &hosts[0])).await;
     });
+}
+
+/// With writes of this size, a link of 160% carries the flow control window in less than 400 ms.
+const LARGE_SIZE_FACTOR: u64 = 100;
+
+/// Returns the positions in `hosts` of the successive leaders within `duration`.
+async fn list_leaders(cluster: &TestCluster, hosts: &[Host], duration: Duration) -> Vec<usize> {
+    let (deadline, mut positions) = (Instant::now() + duration, Vec::new());
+    while Instant::now() < deadline {
+        positions.extend(hosts.iter().position(|host| is_leader(cluster, host)));
+        positions.dedup();
+        sleep(WRITE_INTERVAL).await;
+    }
+    positions
+}
+
+#[test]
+fn leader_yields_if_its_saturated_link_is_too_fast_for_late_receipts() {
+    run_simulation(0, async |simulation| {
+        let (cluster, _, hosts) = start_cluster(&simulation, 3, ClusterVersion::V5).await;
+        limit_link(&cluster, &hosts[0], Some(160 * LARGE_SIZE_FACTOR));
+        let feed = Feed::start_scaled(&cluster, NAME, &hosts[1], LARGE_SIZE_FACTOR);
+        let leaders = list_leaders(&cluster, &hosts, Duration::from_secs(20)).await;
+        assert!(matches!(leaders[..], [0, _]), "{leaders:?}");
+        feed.take_max_latency();
+        let later_leaders = list_leaders(&cluster, &hosts, Duration::from_secs(20)).await;
+        assert_eq!(later_leaders, leaders[1..]);
+        assert!(feed.take_max_latency() < MAX_LATENCY);
+    });
+}
+
+/// Either both followers have slow links, or the writes saturate all links alike.
+#[test]
+fn leadership_returns_unless_its_successor_replicates_faster() {
+    const SIZE_FACTOR: u64 = 8;
+    for percentages in [[None, Some(90), Some(90)], [Some(160); 3]] {
+        run_seeds(async |simulation| {
+            let (cluster, _, hosts) = start_cluster(&simulation, 3, ClusterVersion::V5).await;
+            for (host, percentage) in hosts.iter().zip(percentages) {
+                limit_link(&cluster, host, percentage.map(|value| value * SIZE_FACTOR));
+            }
+            let _feed = Feed::start_scaled(&cluster, NAME, &hosts[0], SIZE_FACTOR);
+            let leaders = list_leaders(&cluster, &hosts, Duration::from_secs(20)).await;
+            assert!(
+                matches!(leaders[..], [0, _, 0]),
+                "{leaders:?}, {percentages:?}"
+            );
+            let leaders = list_leaders(&cluster, &hosts, Duration::from_secs(15)).await;
+            assert_eq!(leaders, [0]);
+        });
+    }
 }
 
 #[test]
