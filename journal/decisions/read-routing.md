@@ -93,3 +93,24 @@ After the loss of a rack at 13,000 searches/s, one replica set served no scan fo
 Within a second, that one had no idle time, and the healthy one's barriers took over 1 s. By the code, each part that waited for the failover was hedged on the slow machine, without frames. That was not traced on the machines.
 
 A replica that is clearly slower than the first choice now gets a hedge only after 2 s. Repeating a part on the same node after a barrier timeout was not built: by then the slow node is suspect, and gets no calls.
+
+## Saturated replicas share their reads
+
+In the simulator, 45 nodes served 7,000 searches/s without errors, but only 5,500 to 7,400 of 12,000, while the median node was down to 42% utilization. A coordinator has samples only of the replica that it uses.
+Presumably a queue there makes all coordinators leave within the same few parts, and their outdated costs then keep them off a replica that has long been idle.
+
+Cells are the successful searches per second in the second to fourth second at 12,000/s, for seeds 1 and 2 of `search_capacity.rs` with 45 nodes and 24 shards. Each is one run. Dividing means a draw for each
+read, with the weight 1 / (cost × (1 + pending reads)²).
+
+| Variant | Successes per second | Remarks |
+| --- | --- | --- |
+| Before | 6,199; 6,356 | |
+| Costs that return to the mean in 0.2 s instead of 2 s | 4,846 | Wrong guess: that the outdated costs should expire sooner. |
+| Always dividing | 7,461 | Twice the packets at 6,000/s, and a p50 of 139 instead of 87 ms. |
+| Dividing while the usual replica is too costly | 6,682 | |
+| Dividing while a replica costs 60 ms, or 120 ms | 7,139; and 6,731 | |
+| Dividing while any replica reports 90% (seed 1) or 85% (seed 2) | 7,201; 7,577 | A starved node would get reads under a light load too. |
+| **Dividing while the chosen replica reports 85%, without clearly slower ones** | 7,232; 7,353 | The packets and the p50 up to 7,000/s are as before. |
+
+With every sixth node killed at 7,300 searches/s, 4,221 instead of 6,664 of the next 29,200 searches failed, and the last second served 6,400 with both. So **the survivors cannot carry that rate under either routing.** At 6,300/s, only the 71 searches of the first second
+failed before the change. The rule was not run on real machines, whose heartbeats are further apart.

@@ -202,6 +202,6 @@ meaningless, and a third run of each build collapsed.
 - **Batching costs 10 to 25 ms of the median latency.** Each round waits for a flush, and a rescoring part's response waits for the barrier of its frame's scans.
 - **Overload lowers the throughput in the simulator.** With the final design, 45 nodes served 7,000/s without errors, but only 4,800 to 6,000 of 12,000, and refusals lasted for three more seconds at 7,000/s.
   A run before the three fixes served 6,500 to 8,100; the cause of the difference was not isolated. The busiest nodes coordinated almost nothing. One of them had about all scans of its replica set while the median
-  utilization was 42%, so the delegates had presumably moved their covers together.
+  utilization was 42%, so the delegates had presumably moved their covers together. [Saturated replicas now share their reads](read-routing.md#saturated-replicas-share-their-reads).
 - The weights need one to three seconds, in which a step to the capacity builds a backlog. Twice the gain was not tried on machines, where heartbeats are up to 1.2 s apart.
 - Every node assumes that the others have its own search rate. With few nodes that have clients, there are more delegates than necessary.

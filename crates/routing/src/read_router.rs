@@ -75,7 +75,13 @@ impl NodeLoad {
 }
 
 impl RouterState {
-    fn create_candidate(&self, node_id: NodeId, status: &PeerStatus, share: f64) -> Candidate {
+    fn create_candidate(
+        &self,
+        node_id: NodeId,
+        status: &PeerStatus,
+        share: f64,
+        is_slow: bool,
+    ) -> Candidate {
         let load = self.loads.get(&node_id).copied().unwrap_or_default();
         let cost =
             (self.costs).estimate_cost(node_id, status.recent_round_trip_times, Instant::now());
@@ -87,6 +93,8 @@ impl RouterState {
                 false => cost,
             },
             pending_read_count: load.pending_read_count,
+            is_saturated: status.gauges.cpu_permille >= SATURATED_CPU_PERMILLE,
+            is_slow,
         }
     }
 }
@@ -162,7 +170,10 @@ impl ReadRouter {
         let mut state = self.state.lock();
         state.rotation = state.rotation.wrapping_add(0x9e37_79b9);
         let candidates = (nodes.iter())
-            .map(|(node_id, status, share)| state.create_candidate(*node_id, status, *share))
+            .map(|(node_id, status, share)| {
+                let is_slow = (nodes.iter()).any(|(_, other, _)| status.is_clearly_slower(other));
+                state.create_candidate(*node_id, status, *share, is_slow)
+            })
             .collect();
         let sample = f64::from(state.rotation) / 2_f64.powi(32);
         drop(state);

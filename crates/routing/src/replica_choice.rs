@@ -27,7 +27,8 @@ pub(crate) enum Policy {
     /// By weights that include the pending reads, since long reads update no cost.
     Random,
     /// Each coordinator draws with a constant sample, so that its parts share frames. The samples of
-    /// all coordinators are spread evenly. See `journal/decisions/read-frames.md`.
+    /// all coordinators are spread evenly. See `journal/decisions/read-frames.md`. While its node is
+    /// saturated, it divides its reads among the replicas.
     Kept,
 }
 
@@ -38,6 +39,10 @@ pub(crate) struct Candidate {
     pub share: f64,
     pub cost: Duration,
     pub pending_read_count: u32,
+    /// The node reports that its CPUs have no idle time.
+    pub is_saturated: bool,
+    /// Its heartbeats are clearly slower than those of another candidate.
+    pub is_slow: bool,
 }
 
 /// `sample` is uniform in `0.0..1.0`.
@@ -50,30 +55,20 @@ pub(crate) fn choose_replica(
     let Range { start, end } = MAX_COST_RATIOS;
     let max_ratio = start + (end - start) * (own_id.0 as f64 * SQRT_2).fract();
     let max_cost = (candidates.iter().map(|node| node.cost).min()?).mul_f64(max_ratio);
-    let get_share = |node: &Candidate| node.share.max(MIN_SHARE);
     if let Policy::Kept = policy {
-        // The offset keeps one coordinator from being near a threshold for all shards.
-        let offset = candidates[0].node_id.0 as f64 * SQRT_2;
-        let sample = (own_id.0 as f64 * GOLDEN_RATIO + offset).fract();
-        let local_node = candidates.iter().find(|node| node.node_id == own_id);
-        let usual_node = &candidates[draw_index(&candidates, get_share, sample)?];
-        let kept_node = (local_node.filter(|node| node.cost <= max_cost)).unwrap_or(usual_node);
-        if kept_node.cost <= max_cost {
+        let kept_node = choose_kept_node(&candidates, own_id, max_cost)?;
+        if !kept_node.is_saturated {
             return Some(kept_node.node_id);
         }
-        candidates.retain(|node| node.cost <= max_cost);
-        let index = draw_index(
-            &candidates,
-            get_share,
-            (sample * SAMPLE_SPREAD_FACTOR).fract(),
-        )?;
-        return Some(candidates[index].node_id);
+        // The costs of the other replicas are outdated, so coordinators that followed them would move
+        // together, and overload one replica after another.
+        candidates.retain(|node| !node.is_slow);
+        let get_weight = |node: &Candidate| get_pending_weight(node) / node.cost.as_secs_f64();
+        return Some(candidates[draw_index(&candidates, get_weight, sample)?].node_id);
     }
     candidates.retain(|node| node.cost <= max_cost);
     if let Policy::Random = policy {
-        let get_weight =
-            |node: &Candidate| get_share(node) / f64::from(1 + node.pending_read_count).powi(2);
-        return Some(candidates[draw_index(&candidates, get_weight, sample)?].node_id);
+        return Some(candidates[draw_index(&candidates, get_pending_weight, sample)?].node_id);
     }
     let first_index = draw_index(&candidates, get_share, sample)?;
     candidates.rotate_left(first_index);
@@ -83,6 +78,34 @@ pub(crate) fn choose_replica(
             + u32::from(node.share == 0.0) * SURPLUS_COST
     });
     node.map(|node| node.node_id)
+}
+
+fn choose_kept_node(
+    candidates: &[Candidate],
+    own_id: NodeId,
+    max_cost: Duration,
+) -> Option<Candidate> {
+    // The offset keeps one coordinator from being near a threshold for all shards.
+    let offset = candidates[0].node_id.0 as f64 * SQRT_2;
+    let sample = (own_id.0 as f64 * GOLDEN_RATIO + offset).fract();
+    let local_node = candidates.iter().find(|node| node.node_id == own_id);
+    let usual_node = &candidates[draw_index(candidates, get_share, sample)?];
+    let kept_node = (local_node.filter(|node| node.cost <= max_cost)).unwrap_or(usual_node);
+    if kept_node.cost <= max_cost {
+        return Some(*kept_node);
+    }
+    let mut candidates = candidates.to_vec();
+    candidates.retain(|node| node.cost <= max_cost);
+    let sample = (sample * SAMPLE_SPREAD_FACTOR).fract();
+    Some(candidates[draw_index(&candidates, get_share, sample)?])
+}
+
+fn get_share(node: &Candidate) -> f64 {
+    node.share.max(MIN_SHARE)
+}
+
+fn get_pending_weight(node: &Candidate) -> f64 {
+    get_share(node) / f64::from(1 + node.pending_read_count).powi(2)
 }
 
 /// Returns an index into `candidates` with a probability in proportion to its weight.
@@ -114,6 +137,8 @@ mod tests {
             share: 1.0,
             cost: Duration::from_millis(10),
             pending_read_count: 0,
+            is_saturated: false,
+            is_slow: false,
         });
         candidates[1].cost = Duration::from_millis(cost_ms);
         candidates[1].pending_read_count = pending_read_count;
@@ -142,6 +167,29 @@ mod tests {
                 assert!(old_id == new_id || old_id == REPLICA_IDS[1]);
             }
         }
+    }
+
+    #[test]
+    fn reads_of_a_saturated_node_are_divided_among_the_replicas_that_are_not_slow() {
+        // The first replica has the lowest cost, and all pending reads.
+        let count_reads = |saturated_index, slow_index| {
+            let candidates =
+                [(0, 10, 3), (1, 40, 0), (2, 40, 0)].map(|(index, cost_ms, count)| Candidate {
+                    node_id: REPLICA_IDS[index],
+                    share: 1.0,
+                    cost: Duration::from_millis(cost_ms),
+                    pending_read_count: count,
+                    is_saturated: index == saturated_index,
+                    is_slow: Some(index) == slow_index,
+                });
+            let samples = (0..90).map(|index| (f64::from(index) + 0.5) / 90.0);
+            let choose =
+                |sample| choose_replica(candidates.to_vec(), Policy::Kept, NodeId(1), sample);
+            count_choices(&Vec::from_iter(samples.filter_map(choose)))
+        };
+        assert_eq!(count_reads(1, None), [90, 0, 0]);
+        assert_eq!(count_reads(0, None), [10, 40, 40]);
+        assert_eq!(count_reads(0, Some(2)), [18, 72, 0]);
     }
 
     #[test]

@@ -74,12 +74,18 @@ fn is_clearly_longer(duration: Option<Duration>, other: Option<Duration>) -> boo
     (duration.zip(other)).is_some_and(|(time, other)| time >= other * SLOW_FACTOR + SLOW_MARGIN)
 }
 
+impl crate::PeerStatus {
+    /// See `Transport::is_clearly_slower`.
+    pub fn is_clearly_slower(&self, other: &Self) -> bool {
+        is_clearly_longer(self.typical_round_trip_time, other.typical_round_trip_time)
+    }
+}
+
 impl Transport {
     /// Whether most peers need several times as long for a heartbeat to `node_id` as to `other_id`.
     /// False below cluster version 5.
     pub fn is_clearly_slower(&self, node_id: NodeId, other_id: NodeId) -> bool {
-        let get_time = |id| self.get_peer_status(id).typical_round_trip_time;
-        is_clearly_longer(get_time(node_id), get_time(other_id))
+        (self.get_peer_status(node_id)).is_clearly_slower(&self.get_peer_status(other_id))
     }
 
     /// Returns the nodes that are clearly slower than the median node, which may include this one.

@@ -105,7 +105,7 @@ async fn send_load(
     measurements: &Arc<Mutex<Measurements>>,
     search_rate: f64,
 ) {
-    let (hosts, start_time) = (cluster.list_hosts(), Instant::now());
+    let (hosts, start_time) = (cluster.list_running_hosts(), Instant::now());
     for index in 0..search_rate as u32 {
         sleep_until(start_time + Duration::from_secs_f64(f64::from(index) / search_rate)).await;
         let host = hosts[simulation.generate_in_range(0..hosts.len())].clone();
@@ -180,12 +180,12 @@ fn print_and_reset(measurements: &mut Measurements, search_rate: f64) {
     }
 }
 
-/// Prints two lines per second. `LOAD` lists the search rate of each second, and `TOPOLOGY` the numbers
-/// of nodes and shards.
+/// Prints two lines per second. `LOAD` lists the search rate of each second, where 0 kills every
+/// sixth node, and `TOPOLOGY` the numbers of nodes and shards.
 #[test]
 #[ignore = "a measurement of several minutes"]
 fn measure_searches_on_machines_with_limited_cpu_time() {
-    run_simulation(1, async |simulation| {
+    run_simulation(read_setting("SEED", "1")[0] as u64, async |simulation| {
         let topology = read_setting("TOPOLOGY", "120,64");
         let cluster = TestCluster::start(&simulation, topology[0] as usize).await;
         let workload =
@@ -209,6 +209,11 @@ fn measure_searches_on_machines_with_limited_cpu_time() {
             if is_query { delay } else { Duration::ZERO }
         });
         for search_rate in read_setting("LOAD", "4000,4000,4000") {
+            if search_rate == 0.0 {
+                let hosts = cluster.list_hosts().into_iter();
+                (hosts.skip(1).step_by(6)).for_each(|host| host.machine.kill_process());
+                continue;
+            }
             send_load(&simulation, &cluster, &workload, &measurements, search_rate).await;
             print_and_reset(&mut measurements.lock(), search_rate);
         }
