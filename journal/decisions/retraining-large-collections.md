@@ -40,3 +40,12 @@ All replicas do this at once, so **a collection of that size needs several times
 5. Each cover has replicas of one codebook, so a search needs one plan and keeps its columns. Once all racks have switched, the pending codebook becomes the current one.
 
 Pages can shift during steps 4 and 5, as they do during a retraining today.
+
+## A retraining under load
+
+An [earlier release](earlier-rebuild-figures.md) failed 6,821 requests in the `retrain` scenario. One run of `b215bfc1` failed none, with six nodes of one CPU, a collection that grew from 100,000 to 201,000 points, and
+60% of the capacity. The search p50 was 4.0 ms before, 10.5 during the retraining and 7.0 after it, and the p99 was 16, 36 and 26 ms. Other work loaded the machine, so the measured capacity of 376 searches/s was
+low, and an idle machine may still fail requests at its higher rate. Nothing was changed.
+
+Using the columns during a change was examined, and not built. Each moved row is marked as changed in the old group, which makes its test 200 times as expensive until the columns are encoded again. And a search
+that falls back to a bitset of the shard's matches would admit a moved row in both groups.

@@ -24,4 +24,6 @@ In every version, the failure counts outlast their backoff, so any kind of refus
 
 **Tests.** `recovery/rebuild_targets.rs`, `shard_map/memory.rs` and `status_reports_a_node_whose_points_fill_its_memory`, which now compares the node and the whole warning.
 
+On real processes, the first transfer now goes to the large node. The shard then stays `Degraded`, rightly: two of its replicas share a rack.
+
 **Cost.** A new peer message. Below cluster version 5, each node of the best rack takes three attempts of 6 s. The estimate is low for large payload indexes, like the target's.
