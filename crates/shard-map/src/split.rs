@@ -166,6 +166,14 @@ impl ShardMap {
             .is_some_and(|split| split.get_visible_id() != collection_id)
     }
 
+    /// Returns the collection that has the points of `collection` now, after any number of splits.
+    pub fn find_visible_collection(&self, collection: &Collection) -> Option<&Arc<Collection>> {
+        self.collections.values().find(|current| {
+            current.get_lineage_id() == collection.get_lineage_id()
+                && !self.is_collection_hidden(current.id)
+        })
+    }
+
     pub fn iter_visible_shards(&self) -> impl Iterator<Item = &Arc<Shard>> {
         (self.iter_shards()).filter(|shard| !self.is_collection_hidden(shard.key.collection_id))
     }

@@ -68,10 +68,10 @@ impl BackupKind {
 async fn prepare_backup(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &Failover,
-    collection: &Collection,
     kind: BackupKind,
     parent: Parent<'_>,
 ) -> Result<PreparedBackup> {
+    let collection = &failover.collection;
     let store = snapshots.repository.require_store()?;
     let cluster_id = snapshots.cluster.load_map().cluster_id;
     let parent = match parent {
@@ -129,15 +129,11 @@ pub async fn preview_backup(
     let collection = resolve_current_collection(&snapshots.cluster, &collection_name)
         .await?
         .collection;
-    let (failover, kind) = (Failover::new(&snapshots), BackupKind::from_flag(is_full));
-    let mut backup = prepare_backup(
-        &snapshots,
-        &failover,
-        &collection,
-        kind,
-        kind.select_parent(),
-    )
-    .await?;
+    let (failover, kind) = (
+        Failover::new(&snapshots, collection, true),
+        BackupKind::from_flag(is_full),
+    );
+    let mut backup = prepare_backup(&snapshots, &failover, kind, kind.select_parent()).await?;
     let descriptors = backup.files.into_iter().map(|(_, file)| file).collect();
     store
         .assign_files(&mut backup.plan, descriptors, backup.parent.as_ref())
@@ -165,9 +161,11 @@ pub(crate) async fn run_backup(
     kind: BackupKind,
     is_asynchronous: bool,
 ) -> Result<BackupInfo> {
-    let (runtime, mut failover) = (snapshots.runtime.clone(), Failover::new(&snapshots));
+    // A schedule takes a backup of the new shards by itself.
+    let mut failover = Failover::new(&snapshots, collection, kind != BackupKind::Scheduled);
+    let runtime = snapshots.runtime.clone();
     let parent = kind.select_parent();
-    let mut backup = begin_backup(&snapshots, &mut failover, &collection, kind, parent).await?;
+    let mut backup = begin_backup(&snapshots, &mut failover, kind, parent).await?;
     let initial_info = backup.plan.to_info(false);
     let completion = async move {
         loop {
@@ -182,7 +180,7 @@ pub(crate) async fn run_backup(
             if matches!(error, Error::NotFound(_)) || !failover.prepare_retry(&snapshots, &error) {
                 return Err(delete_failed_backup(&snapshots, &plan.name, error).await);
             }
-            let result = begin_retry(&snapshots, &mut failover, &collection, kind, &plan).await;
+            let result = begin_retry(&snapshots, &mut failover, kind, &plan).await;
             // This keeps the objects that the new plan shares.
             delete_failed_backup(&snapshots, &plan.name, error).await;
             backup = result.inspect_err(
@@ -201,12 +199,11 @@ pub(crate) async fn run_backup(
 async fn begin_backup(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &mut Failover,
-    collection: &Collection,
     kind: BackupKind,
     parent: Parent<'_>,
 ) -> Result<PreparedBackup> {
     let mut backup = loop {
-        match prepare_backup(snapshots, failover, collection, kind, parent).await {
+        match prepare_backup(snapshots, failover, kind, parent).await {
             Err(error) if failover.prepare_retry(snapshots, &error) => {}
             result => break result?,
         }
@@ -227,12 +224,11 @@ async fn begin_backup(
 async fn begin_retry(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &mut Failover,
-    collection: &Collection,
     kind: BackupKind,
     failed_plan: &BackupPlan,
 ) -> Result<PreparedBackup> {
     let parent = Parent::FailedAttempt(failed_plan);
-    let backup = begin_backup(snapshots, failover, collection, kind, parent).await?;
+    let backup = begin_backup(snapshots, failover, kind, parent).await?;
     let store = snapshots.repository.require_store()?;
     match store.require_no_tombstone(&failed_plan.name).await {
         Ok(()) => Ok(backup),

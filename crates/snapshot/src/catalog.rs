@@ -34,9 +34,9 @@ pub(crate) async fn create_snapshot_with_failover(
     collection: Arc<Collection>,
     shard_id: Option<ShardId>,
 ) -> Result<SnapshotInfo> {
-    let mut failover = Failover::new(&snapshots);
+    let mut failover = Failover::new(&snapshots, collection, shard_id.is_none());
     loop {
-        match try_create_snapshot(&snapshots, &failover, &collection, shard_id).await {
+        match try_create_snapshot(&snapshots, &failover, shard_id).await {
             Err(error) if failover.prepare_retry(&snapshots, &error) => {}
             result => return result,
         }
@@ -46,9 +46,9 @@ pub(crate) async fn create_snapshot_with_failover(
 async fn try_create_snapshot(
     snapshots: &Arc<SnapshotCoordinator>,
     failover: &Failover,
-    collection: &Collection,
     shard_id: Option<ShardId>,
 ) -> Result<SnapshotInfo> {
+    let collection = &failover.collection;
     let local_id = snapshots.cluster.get_node_id();
     let preferred_ids = BTreeMap::from_iter(shard_id.map(|shard_id| (shard_id, local_id)));
     let Capture {

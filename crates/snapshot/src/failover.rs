@@ -1,10 +1,12 @@
-//! Repeats the creation of a snapshot or a backup on other replicas after a holder has failed.
+//! Repeats the creation of a snapshot or a backup on other replicas after a holder has failed,
+//! or on the new shards after a split.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use liveshard_backup::Repository;
 use liveshard_model::{ContentHash, Error, NodeId};
 use liveshard_runtime::BulkClass;
+use liveshard_shard_map::Collection;
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
@@ -41,14 +43,24 @@ pub(crate) struct Failover {
     /// Each attempt must read the holders' files through this.
     pub repository: Repository,
     pub failed_node_ids: BTreeSet<NodeId>,
+    /// The collection that the next attempt captures.
+    pub collection: Arc<Collection>,
+    follows_splits: bool,
     attempt_count: u32,
 }
 
 impl Failover {
-    pub fn new(snapshots: &SnapshotCoordinator) -> Self {
+    /// `follows_splits` is whether the new shards of a split can replace those of `collection`.
+    pub fn new(
+        snapshots: &SnapshotCoordinator,
+        collection: Arc<Collection>,
+        follows_splits: bool,
+    ) -> Self {
         Self {
             repository: snapshots.repository.with_failure_log(),
             failed_node_ids: BTreeSet::new(),
+            collection,
+            follows_splits,
             attempt_count: 0,
         }
     }
@@ -62,10 +74,18 @@ impl Failover {
             let call = async move { repository.call_holder(node_id, &request).await };
             snapshots.runtime.spawn_task(call).detach();
         }
+        let (map, previous_id) = (snapshots.cluster.load_map(), self.collection.id);
+        if let Some(current) = map.find_visible_collection(&self.collection)
+            && (self.follows_splits || current.id == previous_id)
+        {
+            self.collection = current.clone();
+        }
         self.attempt_count += 1;
-        let is_retried = has_new_failure && self.attempt_count < MAX_ATTEMPT_COUNT;
+        let has_new_shards = self.collection.id != previous_id;
+        let is_retried =
+            (has_new_failure || has_new_shards) && self.attempt_count < MAX_ATTEMPT_COUNT;
         if is_retried {
-            tracing::warn!(%error, peer_ids = ?self.failed_node_ids, "capturing the shards on other peers");
+            tracing::warn!(%error, peer_ids = ?self.failed_node_ids, has_new_shards, "capturing the shards again");
         }
         is_retried
     }

@@ -55,7 +55,8 @@ pub(crate) async fn is_history_proven(
     }
     let shard_id = shard.key.shard_id;
     let earlier = open_checkpoint(&restores.repository, contents, shard_id).await?;
-    let mut failover = Failover::new(&restores.snapshots);
+    // Each attempt captures `collection` as it was read, so a restore since then fails the proof.
+    let mut failover = Failover::new(&restores.snapshots, Arc::new(collection.clone()), false);
     loop {
         match compare_with_capture(restores, &failover, collection, shard_id, &earlier).await {
             Err(error) if failover.prepare_retry(&restores.snapshots, &error) => {}
