@@ -7,9 +7,7 @@ use itertools::Itertools;
 use liveshard_model::{Error, GlobalShardId, NodeId, ReplicaId, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Command, NodeState, OperationCommand, Replica, Shard, ShardMap, SnapshotCommand, TransferCause,
-};
+use crate::{Command, NodeState, Replica, Shard, ShardMap};
 
 /// The shard replicas that worked when a removal was planned.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +66,6 @@ pub(super) fn check_change(
     {
         previous_map.check_holder_removal(node_id)?;
     }
-    check_restore_conflict(command, map)?;
     if !previous_map.nodes.ptr_eq(&map.nodes) {
         for &node_id in previous_map.nodes.keys() {
             if previous_map.is_staying(node_id) && !map.is_staying(node_id) {
@@ -84,44 +81,6 @@ pub(super) fn check_change(
                 None => check_placement(map, shard)?,
                 Some(previous_shard) => check_replica_change(map, previous_shard, shard)?,
             }
-        }
-    }
-    Ok(())
-}
-
-/// A restore ends on the nodes on which it began, so it would revert an operator's transfer.
-fn check_restore_conflict(command: &Command, map: &ShardMap) -> Result<()> {
-    for restore in map.restores.values() {
-        let global_shard_ids = restore.replicas.keys().map(|&shard_id| GlobalShardId {
-            collection_id: restore.collection_id,
-            shard_id,
-        });
-        match command {
-            Command::QueueTransfer(request)
-            | Command::Operation(OperationCommand::QueueExclusiveTransfer { request, .. })
-                if request.cause == TransferCause::Operator
-                    && global_shard_ids.clone().contains(&request.global_shard_id) =>
-            {
-                return Err(Error::InvalidInput(format!(
-                    "Cannot change the replicas of {} during restore {}. Wait for the restore, or abort it",
-                    restore.scope, restore.id
-                )));
-            }
-            Command::Snapshot(SnapshotCommand::BeginRestore { .. })
-                if restore.id == map.version =>
-            {
-                let mut transfers =
-                    global_shard_ids.flat_map(|key| map.iter_undecided_transfers(key));
-                if let Some((id, _)) =
-                    transfers.find(|(_, request)| request.cause == TransferCause::Operator)
-                {
-                    return Err(Error::InvalidInput(format!(
-                        "Cannot restore into {} during transfer {id}. Wait for the transfer, or abort it",
-                        restore.scope
-                    )));
-                }
-            }
-            _ => {}
         }
     }
     Ok(())

@@ -86,13 +86,6 @@ pub fn apply_migration_command(
             if let Some(other) = current_lock.filter(|other| other.source != lock.source) {
                 return Err(other.to_error(name));
             }
-            let mut restores = map.restores.values();
-            if let Some(restore) = restores.find(|restore| restore.collection_id == collection_id) {
-                return Err(Error::InvalidInput(format!(
-                    "Cannot migrate into collection `{name}` during restore {}. Wait for the restore, or abort it",
-                    restore.id
-                )));
-            }
             (map.migration_locks).insert(collection_id, lock.clone());
         }
         MigrationCommand::ReleaseLock(token) => {

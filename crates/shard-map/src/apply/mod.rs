@@ -1,6 +1,7 @@
 //! The single mutation path of the shard map.
 
 mod collections;
+mod conflicts;
 mod guards;
 mod migrations;
 mod names;
@@ -49,6 +50,7 @@ pub fn apply_command(map: &ShardMap, command: &Command) -> Result<ShardMap> {
 
 /// Every voter rejects a command that violates an invariant. A panic would stop them all, again at each restart.
 fn compute_next_map(map: &ShardMap, command: &Command) -> Result<ShardMap> {
+    conflicts::check_command_conflicts(map, command)?;
     let mut next_map = map.clone();
     next_map.version.0 += 1;
     dispatch_command(&mut next_map, command)?;
@@ -64,7 +66,6 @@ fn compute_next_map(map: &ShardMap, command: &Command) -> Result<ShardMap> {
 }
 
 fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
-    splits::check_split_conflict(map, command)?;
     match command {
         Command::Guarded {
             command,
@@ -118,10 +119,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             collection_id,
             key,
             schema,
-        } => {
-            map.check_migration_token(*collection_id, None)?;
-            collections::set_payload_index(map, *collection_id, key, schema.as_ref())
-        }
+        } => collections::set_payload_index(map, *collection_id, key, schema.as_ref()),
         Command::Migration(collection_id, command) => {
             migrations::apply_migration_command(map, *collection_id, command)
         }

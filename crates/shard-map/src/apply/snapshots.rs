@@ -169,7 +169,6 @@ fn begin_restore(
     if let FileLocation::Snapshot { id, .. } = contents.location {
         require_snapshot(map, id)?;
     }
-    map.check_migration_token(collection_id, None)?;
     cancel_pending_names(map, collection_id)?;
     let (id, collection) = (map.version, map.require_collection(collection_id)?);
     let scope = SnapshotScope {

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use liveshard_model::{ClusterVersion, CollectionId, Error, Result, ShardId, SplitId, Tagged};
+use liveshard_model::{ClusterVersion, CollectionId, Error, Result, ShardId, SplitId};
 
-use super::{names::remove_collection, vector_names::cancel_pending_names};
+use super::{
+    conflicts::OperationKind, names::remove_collection, vector_names::cancel_pending_names,
+};
 use crate::{
-    CancelledSplit, Command, MAX_SHARD_COUNT, OperationCommand, Replica, ShardMap, SnapshotCommand,
-    Split, SplitCommand, SplitStage, map::allocate_id,
+    CancelledSplit, MAX_SHARD_COUNT, Replica, ShardMap, Split, SplitCommand, SplitStage,
+    map::allocate_id,
 };
 
 pub(super) fn apply_split_command(map: &mut ShardMap, command: &SplitCommand) -> Result<()> {
@@ -91,12 +93,7 @@ impl ShardMap {
         }
         let collection = self.require_collection(collection_id)?;
         let (name, current_count) = (&collection.name, collection.config.shard_count);
-        if let Some(split) = self.find_split(collection_id) {
-            return Err(Error::AlreadyExists(format!(
-                "Collection `{name}` is being split into {} shards",
-                split.get_shard_count()
-            )));
-        }
+        self.check_conflict(collection_id, OperationKind::Split)?;
         if shard_count <= current_count
             || shard_count > MAX_SHARD_COUNT
             || !shard_count.is_multiple_of(current_count)
@@ -106,14 +103,7 @@ impl ShardMap {
                  greater than that and at most {MAX_SHARD_COUNT}, got {shard_count}"
             )));
         }
-        self.check_migration_token(collection_id, None)?;
-        match (self.restores.values()).find(|restore| restore.collection_id == collection_id) {
-            Some(restore) => Err(Error::InvalidInput(format!(
-                "Cannot split collection `{name}` during restore {}. Wait for the restore, or abort it",
-                restore.id
-            ))),
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
 
@@ -178,46 +168,6 @@ fn copy_parameters(map: &mut ShardMap, split: &Split) {
     let updated_child = split.copy_parameters(parent, shards);
     if updated_child != **child {
         (map.collections).insert(split.child_id, Arc::new(updated_child));
-    }
-}
-
-/// Fails if `command` conflicts with a split, or would change a collection that no name resolves to.
-pub(super) fn check_split_conflict(map: &ShardMap, command: &Command) -> Result<()> {
-    let (collection_id, is_conflict) = match command {
-        Command::UpdateCollection { collection_id, .. }
-        | Command::SetPayloadIndex { collection_id, .. }
-        | Command::SetCodebook { collection_id, .. }
-        | Command::DeleteCollection { collection_id, .. }
-        | Command::Migration(collection_id, _)
-        | Command::Vector(collection_id, _)
-        | Command::Schedule(collection_id, _)
-        | Command::Split(Tagged(SplitCommand::Begin { collection_id, .. })) => {
-            (*collection_id, map.is_collection_hidden(*collection_id))
-        }
-        Command::Snapshot(SnapshotCommand::BeginRestore { collection_id, .. }) => {
-            (*collection_id, map.find_split(*collection_id).is_some())
-        }
-        Command::QueueTransfer(request)
-        | Command::StartTransfer { request, .. }
-        | Command::Operation(OperationCommand::QueueExclusiveTransfer { request, .. }) => {
-            let id = request.global_shard_id.collection_id;
-            (id, map.is_decided_split_parent(id))
-        }
-        Command::Operation(OperationCommand::QueueRebalance { requests, .. }) => {
-            let mut ids = (requests.iter()).map(|request| request.global_shard_id.collection_id);
-            match ids.find(|&id| map.is_decided_split_parent(id)) {
-                Some(id) => (id, true),
-                None => return Ok(()),
-            }
-        }
-        _ => return Ok(()),
-    };
-    match is_conflict {
-        true => Err(Error::Unavailable(format!(
-            "Collection `{}` is being split. Repeat the request after the split",
-            map.collections[&collection_id].name
-        ))),
-        false => Ok(()),
     }
 }
 

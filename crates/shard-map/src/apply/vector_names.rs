@@ -108,12 +108,6 @@ pub fn apply_vector_command(
     }: &VectorCommand,
 ) -> Result<()> {
     map.check_vector_name_support()?;
-    if !matches!(
-        action,
-        VectorAction::SetCodebook { .. } | VectorAction::SetProbeBudgets(_)
-    ) {
-        check_collection_is_mutable(map, collection_id)?;
-    }
     let (version, collection) = (map.version, edit_collection(map, collection_id)?);
     let is_published = collection.config.vectors.contains_key(vector_name);
     let tuning_patch = match action {
@@ -191,17 +185,6 @@ fn set_probe_budgets(
     }
     (collection.probe_budgets).insert(vector_name.to_owned(), budgets);
     Ok(())
-}
-
-fn check_collection_is_mutable(map: &ShardMap, collection_id: CollectionId) -> Result<()> {
-    map.check_migration_token(collection_id, None)?;
-    match (map.restores.values()).find(|restore| restore.collection_id == collection_id) {
-        None => Ok(()),
-        Some(restore) => Err(Error::Unavailable(format!(
-            "The vector names of {} cannot change during restore {}. Retry after its end",
-            restore.scope, restore.id
-        ))),
-    }
 }
 
 fn prepare_name(

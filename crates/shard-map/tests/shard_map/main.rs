@@ -1,4 +1,5 @@
 mod commands;
+mod conflicts;
 mod controller;
 mod fixture;
 mod guards;
