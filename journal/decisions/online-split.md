@@ -31,6 +31,8 @@ A child links the files of a local checkpoint, and loads them. It then alternate
 applied since, and the deletion of foreign points on a bulk thread. The two commute, so all replicas reach the same points and versions from
 different checkpoints. It gets only the commands that the parent has accepted, so it needs no deduplication, fence or atomicity of its own.
 
+It then [copies its records](../bugs/disk-space/splits-filled-the-disk.md) out of the linked files.
+
 Nothing of this is trusted after a restart: the manifest is marked as provisional until the child's own group replaces it. The parent stays
 until a majority of each child has done so. A restarted child therefore runs the same code again, or copies a peer if its parent is gone.
 
@@ -39,7 +41,7 @@ until a majority of each child has done so. A restarted child therefore runs the
 | Step | Condition | Effect |
 | --- | --- | --- |
 | `Begin` | | Allocates founders beside the parent's replicas. They follow its transfers, so no rebuild waits. |
-| `Decide` | All founders are ready, and the parent has no transfer | Irrevocable. The children start their groups and elect leaders, but apply and serve nothing. The parent gets no further transfer. |
+| `Decide` | All founders have compacted their files and are ready, and the parent has no transfer | Irrevocable. The children start their groups and elect leaders, but apply and serve nothing. The parent gets no further transfer. |
 | `Switch` | All children have leaders, or a majority of each for 2 s | The name and the aliases resolve to the child. |
 | `ShardCommand::Split` | The parent's leader has seen the switch | The cutover. It raises the minimum map version, so no write follows. A child serves once its local parent has applied it. |
 | `Retire` | A majority of each child is durable, for 10 s; for 60 s unless all are | The parent is deleted. |
@@ -106,6 +108,19 @@ not established: the slowest write at the cutover took 9.2 to 11.2 ms, and slowe
 search p99 of 1.28 times from windows of under 300 searches, which misses the target of 1.2. The data directories of the 2 GB run peaked at 4.4 GiB.
 
 Still to do: an idle machine with real disks, and a shard of 2 GB with three replicas. The design without `Switch` was not built, so its pause is an estimate.
+
+## Waits that remain
+
+None of these was changed. Each ends by itself or with the command that `status` names.
+
+| Wait | Why it stays |
+| --- | --- |
+| The decision waits for an unreachable node | A decision by majorities would leave the parent with two replicas that cannot be rebuilt. The returning node would take the space and the memory of its children when no shortage can cancel the split. |
+| After a restart of most nodes early in `finishing`, the children are derived again before they serve | Their provisional files lack the parent's last writes, and name no log index from which to continue. The window ends with the first checkpoint after the cutover. |
+| A decided parent is not rebuilt | Its children are. A new replica of the parent would have no child to serve. |
+
+A report said that a drain during a split ends with "hold no replicas", and that the removal then fails. On four real nodes, a drain in `preparing` and one in
+`finishing` did not show it. The second waited for the retirement, because the drain and the removal both count hidden replicas.
 
 ## Costs
 

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use async_trait::async_trait;
 use liveshard_model::{
-    CollectionId, Error, Result, SplitOverview, SplitPeerPlan, SplitPlan, SplitService, SplitState,
+    CollectionId, Error, NodeId, Result, SplitOverview, SplitPeerPlan, SplitPlan, SplitService,
+    SplitState,
 };
 use liveshard_routing::{find_in_recent_map, read_current_map, require_collection};
-use liveshard_shard_map::{Planner, SplitCommand};
+use liveshard_shard_map::{Planner, SplitCommand, SplitStage};
 
 use crate::node::Node;
 
@@ -23,15 +24,30 @@ impl SplitService for Node {
         let map = components.cluster.prepare_planning().await?;
         let collection_id = require_collection(&map, name)?.id;
         map.check_split(collection_id, shard_count)?;
+        let (cluster, known_splits) = (&components.cluster, map.splits.clone());
         let plan_split = move |planner: Planner| plan_split(planner, collection_id, shard_count);
-        let mut plan = components.cluster.observe_and_plan(map, plan_split).await?;
-        if !is_dry_run {
-            let command = SplitCommand::Begin {
-                collection_id,
-                shard_count,
-            };
-            plan.split_id = Some(components.cluster.submit_command(command.into()).await?);
+        let mut plan = cluster.observe_and_plan(map, plan_split).await?;
+        if is_dry_run {
+            return Ok(plan);
         }
+        let command = SplitCommand::Begin {
+            collection_id,
+            shard_count,
+        };
+        let id = cluster.submit_command(command.into()).await?;
+        // A concurrent request may have passed the check with the same free space.
+        let map = cluster.load_map();
+        if map.splits.contains_key(&id)
+            && (map.splits.range(..id)).any(|(id, _)| !known_splits.contains_key(id))
+            && let Err(error) = cluster.observe_and_plan(map, plan_split).await
+        {
+            let reason = error.to_string();
+            match (cluster.submit_command(SplitCommand::Cancel { id, reason }.into())).await {
+                Ok(_) => return Err(error),
+                Err(error) => tracing::warn!(split_id = id.0, %error, "cannot cancel the split"),
+            }
+        }
+        plan.split_id = Some(id);
         Ok(plan)
     }
 
@@ -84,6 +100,24 @@ impl SplitService for Node {
     }
 }
 
+/// Returns the disk space that the splits before that of `collection_id` may still take on each node.
+/// A split has written its files at its decision.
+fn estimate_reserved_bytes(
+    planner: &Planner,
+    collection_id: CollectionId,
+) -> BTreeMap<NodeId, u64> {
+    let splits = (planner.map.splits.values())
+        .take_while(|split| split.parent_id != collection_id)
+        .filter(|split| split.stage == SplitStage::Preparing);
+    let mut byte_counts = BTreeMap::new();
+    for shard in splits.flat_map(|split| &planner.map.collections[&split.parent_id].shards) {
+        for node_id in shard.list_node_ids() {
+            *byte_counts.entry(node_id).or_default() += planner.estimate_required_bytes(shard.key);
+        }
+    }
+    byte_counts
+}
+
 /// Fails if a node lacks the disk space.
 fn plan_split(
     planner: Planner,
@@ -91,13 +125,16 @@ fn plan_split(
     shard_count: u32,
 ) -> Result<SplitPlan> {
     let (collection, mut peers) = (&planner.map.collections[&collection_id], BTreeMap::new());
+    let reserved_byte_counts = estimate_reserved_bytes(&planner, collection_id);
+    let get_reserved_bytes = |peer_id| reserved_byte_counts.get(&peer_id).copied().unwrap_or(0);
     for shard in &collection.shards {
         for peer_id in shard.list_node_ids() {
             let peer = peers.entry(peer_id).or_insert_with(|| SplitPeerPlan {
                 peer_id,
                 new_replica_count: 0,
                 required_bytes: 0,
-                free_bytes: planner.observations.free_byte_counts.get(&peer_id).copied(),
+                free_bytes: (planner.observations.free_byte_counts.get(&peer_id))
+                    .map(|bytes| bytes.saturating_sub(get_reserved_bytes(peer_id))),
             });
             peer.new_replica_count += (shard_count / collection.config.shard_count) as usize;
             peer.required_bytes += planner.estimate_required_bytes(shard.key);
@@ -105,9 +142,13 @@ fn plan_split(
     }
     for peer in peers.values() {
         if let Some(free_bytes) = peer.free_bytes.filter(|&bytes| bytes < peer.required_bytes) {
+            let remedy = match get_reserved_bytes(peer.peer_id) {
+                0 => "Move replicas away from it".into(),
+                bytes => format!("Wait for the running splits, which reserve {bytes} bytes"),
+            };
             return Err(Error::DiskFull(format!(
                 "The split of collection `{}` requires {} bytes on peer {}, which has {free_bytes} \
-                 bytes available. Move replicas away from it, or add disk space",
+                 bytes available. {remedy}, or add disk space",
                 collection.name, peer.required_bytes, peer.peer_id
             )));
         }

@@ -50,6 +50,7 @@ pub use codebook_store::{CodebookStore, StoredCodebook};
 pub use context::{SpaceClaim, StorageContext};
 pub use files::{FileDescriptor, StoredFile};
 pub use limit_check::{check_write_limits, measure_repeated_merge};
+pub use maintenance::FullCompaction;
 pub use memtable_budget::WriteAdmission;
 pub use options::StorageOptions;
 pub use posting_group::PostingGroup;

@@ -43,6 +43,7 @@ pub(crate) struct State {
     pub removed_sparse_rows: Option<RoaringBitmap>,
     /// Whether the files may differ from the layouts.
     pub is_compaction_due: bool,
+    pub is_compaction_paused: bool,
     pub last_write_time: Instant,
 }
 
@@ -73,6 +74,7 @@ impl State {
             payload_changes: None,
             removed_sparse_rows: None,
             is_compaction_due: true,
+            is_compaction_paused: false,
             last_write_time: now,
             view,
             layouts,

@@ -8,12 +8,19 @@ use roaring::RoaringBitmap;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::table_space::TableSpace;
-use crate::{Checkpoint, SpaceClaim, StorageContext, View, records::LayoutSnapshot, state::State};
+use crate::{
+    Checkpoint, SpaceClaim, StorageContext, View,
+    records::{Layout, LayoutSnapshot},
+    state::State,
+};
 
 /// Without a cut of a vector log, a checkpoint is due after this many checkpoint intervals.
 const MAX_INTERVAL_COUNT: u64 = 4;
 /// An idle replica is checkpointed after this many times `StorageOptions::idle_delay`.
 const IDLE_DELAY_FACTOR: u32 = 10;
+/// A replica that is not idle is checkpointed at that interval once its obsolete files exceed its live
+/// records divided by this.
+const OBSOLETE_BYTES_DIVISOR: u64 = 4;
 const MIN_INDEX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_INDEX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
@@ -85,8 +92,9 @@ pub(crate) struct CheckpointQueue {
     pub has_new_writes: bool,
     /// Whether a checkpoint at low disk space would collect row files.
     pub has_collectible_rows: bool,
-    /// Whether compaction has dropped files that the last request still references.
-    pub has_obsolete_files: bool,
+    /// The size of the files that compaction has dropped since the last request, which may reference them.
+    pub obsolete_bytes: u64,
+    last_request_time: Instant,
     /// Fields whose files have outdated rows, which every start would convert again.
     pub converted_fields: BTreeSet<JsonPath>,
     /// The request that has not started yet. A later one supersedes it.
@@ -106,7 +114,8 @@ impl CheckpointQueue {
         Self {
             changes: RowChanges::default(),
             has_new_writes: false,
-            has_obsolete_files: false,
+            obsolete_bytes: 0,
+            last_request_time: Instant::now(),
             has_collectible_rows: false,
             converted_fields: BTreeSet::new(),
             request: None,
@@ -155,8 +164,12 @@ impl CheckpointQueue {
 
     /// Makes a checkpoint due if it would free files. Returns whether one is due or in progress.
     pub fn request_file_release(&mut self) -> bool {
-        self.is_interval_reached |= self.has_obsolete_files;
-        self.has_obsolete_files || !self.is_idle()
+        self.is_interval_reached |= self.has_obsolete_files();
+        self.has_obsolete_files() || !self.is_idle()
+    }
+
+    fn has_obsolete_files(&self) -> bool {
+        self.obsolete_bytes > 0
     }
 
     fn is_idle(&self) -> bool {
@@ -171,10 +184,18 @@ impl State {
         queue.is_idle()
             && (queue.is_interval_reached
                 || !queue.converted_fields.is_empty()
-                || (queue.has_obsolete_files || queue.has_collectible_rows)
+                || (queue.has_obsolete_files() || queue.has_collectible_rows)
                     && self.context.get_space_level() >= SpaceLevel::Low
-                || (queue.has_new_writes || queue.has_obsolete_files)
-                    && self.last_write_time.elapsed() >= idle_delay)
+                || (queue.has_new_writes || queue.has_obsolete_files())
+                    && self.last_write_time.elapsed() >= idle_delay
+                || self.exceeds_obsolete_limit() && queue.last_request_time.elapsed() >= idle_delay)
+    }
+
+    fn exceeds_obsolete_limit(&self) -> bool {
+        let obsolete_bytes = self.checkpoints.obsolete_bytes;
+        let live_bytes = self.layouts.iter().map(Layout::get_live_bytes);
+        obsolete_bytes >= self.context.options.min_record_file_bytes
+            && obsolete_bytes > live_bytes.sum::<u64>() / OBSOLETE_BYTES_DIVISOR
     }
 
     /// Leaves `deferred_changes`, which did not fit in `free_bytes`, to the next checkpoint. If they
@@ -226,7 +247,7 @@ impl State {
             queue.is_interval_reached,
             queue.has_new_writes,
         ) = (0, false, false);
-        queue.has_obsolete_files = false;
+        (queue.obsolete_bytes, queue.last_request_time) = (0, Instant::now());
         let (sender, receiver) = oneshot::channel();
         let (mut changes, mut waiters) = (mem::take(&mut queue.changes), vec![sender]);
         if let Some(superseded) = queue.request.take() {

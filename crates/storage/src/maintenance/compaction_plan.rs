@@ -52,6 +52,16 @@ impl CompactionPlan {
 /// Drops the files that have no live record, and returns the most effective compaction of all logs.
 /// One that exceeds `free_bytes`, or needs a suspect input, stays due and delays no other.
 pub(super) fn plan_compaction(state: &mut State, free_bytes: u64) -> Option<CompactionPlan> {
+    if state.is_compaction_paused {
+        return None;
+    }
+    (list_due_compactions(state).into_iter())
+        .filter(|plan| plan.output_bytes <= free_bytes)
+        .max_by_key(CompactionPlan::compute_priority)
+}
+
+/// Drops the files that have no live record, and returns the compactions that need no suspect input.
+pub(super) fn list_due_compactions(state: &mut State) -> Vec<CompactionPlan> {
     let view = Arc::make_mut(&mut state.view);
     let mut plans = Vec::new();
     for (log_number, layout) in state.layouts.iter().enumerate() {
@@ -60,7 +70,7 @@ pub(super) fn plan_compaction(state: &mut State, free_bytes: u64) -> Option<Comp
         let flush_sequence = (log.sealed_buffers.iter())
             .filter_map(|sealed| sealed.flushed_sequences.min())
             .fold(layout.snapshot.tail_sequence, u64::min);
-        state.checkpoints.has_obsolete_files |= drop_dead_files(log, layout, flush_sequence);
+        state.checkpoints.obsolete_bytes += drop_dead_files(log, layout, flush_sequence);
         let extents = (layout.iterate_extents())
             .take_while(|(extent, _)| extent.last_sequence < flush_sequence)
             .filter(|(extent, _)| extent.find_file(log).is_none());
@@ -75,12 +85,11 @@ pub(super) fn plan_compaction(state: &mut State, free_bytes: u64) -> Option<Comp
     state.is_compaction_due = !plans.is_empty();
     (plans.into_iter())
         .flat_map(CompactionPlan::split_at_suspects)
-        .filter(|plan| plan.output_bytes <= free_bytes)
-        .max_by_key(CompactionPlan::compute_priority)
+        .collect()
 }
 
-/// Keeps the extents from `flush_sequence` on. Returns whether it dropped a file.
-fn drop_dead_files(log: &mut RecordLog, layout: &Layout, flush_sequence: u64) -> bool {
+/// Keeps the extents from `flush_sequence` on. Returns the size of the dropped files.
+fn drop_dead_files(log: &mut RecordLog, layout: &Layout, flush_sequence: u64) -> u64 {
     let extents = &layout.snapshot.extents;
     let is_needed = |file: &Arc<RecordFile>| {
         if file.first_sequence >= layout.snapshot.tail_sequence {
@@ -92,11 +101,11 @@ fn drop_dead_files(log: &mut RecordLog, layout: &Layout, flush_sequence: u64) ->
                 .get(position)
                 .is_some_and(|extent| has_any_record(file, &extent.sequences))
     };
-    let has_dead_file = !log.files.iter().all(is_needed);
-    if has_dead_file {
+    let dead_bytes = sum_file_bytes(log.files.iter().filter(|file| !is_needed(file)));
+    if dead_bytes > 0 {
         Arc::make_mut(&mut log.files).retain(is_needed);
     }
-    has_dead_file
+    dead_bytes
 }
 
 fn plan_tail_compaction(
@@ -136,6 +145,12 @@ fn select_sequences(
 fn has_any_record(file: &RecordFile, sequences: &RoaringTreemap) -> bool {
     sequences.contains(file.first_sequence)
         || sequences.rank(file.last_sequence) > sequences.rank(file.first_sequence)
+}
+
+pub(super) fn sum_file_bytes<'a>(files: impl Iterator<Item = &'a Arc<RecordFile>>) -> u64 {
+    files
+        .map(|file| file.stored_file.get_descriptor().size_bytes)
+        .sum()
 }
 
 fn sum_record_bytes(files: &[Arc<RecordFile>]) -> u64 {

@@ -4,6 +4,7 @@
 mod compaction_plan;
 mod field_conversion;
 mod field_indexing;
+mod full_compaction;
 mod posting_merge;
 mod posting_plan;
 mod posting_purge;
@@ -13,6 +14,7 @@ mod vector_indexing;
 
 use std::{sync::Arc, time::Duration};
 
+pub use full_compaction::FullCompaction;
 use itertools::izip;
 use liveshard_model::{Error, Result};
 use liveshard_runtime::{Backoff, Executor, Task};
@@ -61,7 +63,7 @@ impl Job {
                     || state.checkpoints.has_writes_after_deferral()
                     || state.checkpoints.has_only_index_changes() && !state.view.is_indexing()
             }
-            Self::Compaction => state.is_compaction_due,
+            Self::Compaction => state.is_compaction_due && !state.is_compaction_paused,
             Self::PostingMerge => posting_merge::is_due(state, idle_time),
             Self::VectorIndexing => vector_indexing::is_due(state),
             Self::FieldIndexing => state.view.iterate_missing_fields().next().is_some(),

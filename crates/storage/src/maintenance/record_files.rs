@@ -6,7 +6,7 @@ use liveshard_model::{Result, compute_reserve_bytes};
 use liveshard_runtime::{BulkClass, SpacePurpose};
 use roaring::RoaringTreemap;
 
-use super::compaction_plan::{CompactionPlan, plan_compaction};
+use super::compaction_plan::{CompactionPlan, plan_compaction, sum_file_bytes};
 use crate::{
     records::{RecordFile, RecordLog},
     replica::Replica,
@@ -126,7 +126,7 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
                     // An input without a live record can lie outside the range of `output`.
                     Arc::make_mut(&mut log.files).retain(|file| !has_file(&input_log, file));
                     log.replace_files(output);
-                    state.checkpoints.has_obsolete_files = true;
+                    state.checkpoints.obsolete_bytes += sum_file_bytes(input_log.files.iter());
                 }
             })
             .await;

@@ -136,6 +136,10 @@ impl Layout {
         self.snapshot.extents.iter().zip(&self.usages)
     }
 
+    pub fn get_live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
     pub fn get_tail_usage(&self) -> &Usage {
         &self.usages[self.snapshot.extents.len()]
     }
@@ -249,6 +253,19 @@ impl Layout {
             self.collect_extent(position, options);
         }
         is_collection_due
+    }
+
+    /// Reduces every extent to its live records.
+    pub fn collect_all_extents(&mut self, options: &StorageOptions) {
+        let has_dead_record = |(extent, usage): (&Extent, &Usage)| {
+            usage.live_sequences.len() < extent.sequences.len()
+        };
+        loop {
+            let Some(position) = self.iterate_extents().position(has_dead_record) else {
+                return;
+            };
+            self.collect_extent(position, options);
+        }
     }
 
     /// Reduces an extent to its live records, together with each neighbor that fits in one file.

@@ -109,6 +109,30 @@ fn compaction_starts_only_if_its_output_fits() {
     });
 }
 
+#[test]
+fn light_writes_do_not_keep_the_files_of_deleted_points() {
+    run_simulation(5, async |simulation| {
+        let (mut replica, mut workload) = (create_replica(&simulation).await, Workload::new(5));
+        (replica.apply_write(workload.generate_padded_upsert(0..100, 10_000))).await;
+        let initial_bytes = measure_payload_bytes(&replica).await;
+        replica
+            .apply_write(create_deletion((0..100).step_by(2)))
+            .await;
+        for id in 100..160 {
+            (replica.apply_write(workload.generate_padded_upsert([id], 0))).await;
+            if replica.store.is_checkpoint_due() {
+                replica.start_checkpoint().await;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        let used_bytes = replica.node.get_disk().get_used_bytes();
+        assert!(
+            used_bytes < initial_bytes * 3 / 4,
+            "{used_bytes} of {initial_bytes} bytes remain"
+        );
+    });
+}
+
 fn create_prefix_index(replica: &TestReplica) {
     let params = TextParams {
         tokenizer: Tokenizer::Prefix,

@@ -11,7 +11,7 @@ use liveshard_replica::{ChildStore, Derivation, ParentFork, ShardReplica, to_mem
 use liveshard_runtime::{Backoff, BulkClass, MemoryCharge};
 use liveshard_shard_map::{Replica, Shard, ShardMap, Split, SplitCommand, SplitStage};
 use liveshard_storage::{Checkpoint, MANIFEST_FILE_NAME, Manifest, ReplicaStore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     recovered_parent::find_independent_child,
@@ -148,6 +148,7 @@ impl ChildBuilder {
         // Until it has deleted its foreign points, a child needs as much memory as its parent.
         let permit = context.child_permit.acquire().await;
         let (store, mut derivation) = self.open_child(split, parent).await?;
+        store.get_store().pause_compaction();
         while derivation.has_foreign_points() {
             context.runtime.pass_failpoint("split.delete_points").await;
             derivation.apply_backlog().await?;
@@ -160,6 +161,19 @@ impl ChildBuilder {
         drop(permit);
 
         self.update_report(|report| report.phase = ChildPhase::Saving);
+        // The child takes its disk space while a shortage can still cancel the split. Afterwards its
+        // checkpoints, and so its backups and transfers, have no record of its siblings.
+        let (compaction, mut poll_time) =
+            (store.get_store().start_full_compaction(), Instant::now());
+        while is_undecided(&context, self.key) && !derivation.has_reached_cutover() {
+            if Instant::now() >= poll_time {
+                if compaction.is_complete() {
+                    break;
+                }
+                poll_time = Instant::now() + POLL_INTERVAL;
+            }
+            self.follow_parent(&store, &mut derivation).await?;
+        }
         let mut checkpoint = Box::pin(derivation.start_checkpoint());
         let is_indexing = |store: &ReplicaStore| store.load_view().get_statistics().is_indexing;
         let mut is_saved = false;

@@ -23,6 +23,7 @@ mod seeding;
 mod size_limits;
 mod snapshots;
 mod sparse_vectors;
+mod splits;
 mod store_faults;
 mod text_indexes;
 mod time_restores;
