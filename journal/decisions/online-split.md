@@ -103,11 +103,23 @@ Seed 101,482 fails its last step for a limit of the checker: the simulated opera
 
 ## Measurements
 
-[The manual](../../docs/splits.md#measurements) has the figures. They are from a machine with a load average of 60 to 100, on tmpfs, so the target of 10 ms is
+These runs precede the compaction before the decision. Three nodes shared four CPUs, with a release build without LTO. No request failed, and recall was 0.99 or more.
+The last column is relative to the higher p99 of the windows before and after the split.
+
+| Shard | Runs | Searches/s | Until the cutover | Slowest write at the cutover | Slowest other write | Search p99 during the split |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 points of 384 dimensions, 3 replicas, under `nice -n -10` | 3 | 200 | 3.0 to 3.4 s | 9.2, 11.2 and 9.2 ms | 17 to 19 ms | 0.89 to 1.01 times |
+| 330,000 points of 1,536 dimensions (2 GB), 1 replica | 1 | 50 | 22 s | 23 ms | 30 ms | 0.93 times |
+
+They are from a machine with a load average of 60 to 100, on tmpfs, so the target of 10 ms is
 not established: the slowest write at the cutover took 9.2 to 11.2 ms, and slower ones occurred elsewhere in each run. A first run without a raised priority gave 9.9 ms, and a
 search p99 of 1.28 times from windows of under 300 searches, which misses the target of 1.2. The data directories of the 2 GB run peaked at 4.4 GiB.
 
-Still to do: an idle machine with real disks, and a shard of 2 GB with three replicas. The design without `Switch` was not built, so its pause is an estimate.
+[The manual](../../docs/splits.md#measurements) has a later run of 2 GB with three replicas, which compacts before the decision. It switched after 18 s, without an error or a wrong answer.
+A run of the earlier code with 330,000 points and a release build switched after 9 s, and then began its compactions. It had no error, but was stopped 6 s later, when its data directories
+had grown from 7.7 to 14 GB, the space that was set aside. The two differ in build and machine load, so they only suggest that the preparation takes twice as long.
+
+Still to do: an idle machine with real disks. The design without `Switch` was not built, so its pause is an estimate.
 
 ## Waits that remain
 
