@@ -223,18 +223,19 @@ async fn find_retired_copy(
     let runtime = &context.runtime;
     let map = context.cluster.wait_for_version(request.map_version).await;
     let shard = map.require_shard(request.global_shard_id)?;
+    let mut latest_copy = None;
     if let Some((_, parent)) = map.find_parent_shard(shard.key) {
         check_pending_source(&context, parent).await?;
         if let Some(replica_id) = find_parent_member(&context, &map, shard.key)
             && read_manifest(runtime, replica_id).await.is_some()
         {
-            return Ok(Some(RetiredCopy {
+            latest_copy = Some(RetiredCopy {
                 collection_id: parent.key.collection_id,
                 is_running_parent: true,
                 last_id: find_last_id(&context, replica_id).await.unwrap_or_default(),
                 replica_id,
                 unfinished_child_id: None,
-            }));
+            });
         }
     }
     let mut unfinished_child_id = None;
@@ -246,7 +247,6 @@ async fn find_retired_copy(
     }
     let mut names = list_names(runtime, Path::new(ORIGINS_DIRECTORY)).await?;
     names.extend(list_names(runtime, Path::new(ORPHAN_DIRECTORY)).await?);
-    let mut latest_copy = None;
     for replica_id in Vec::from_iter(
         names
             .iter()

@@ -11,6 +11,9 @@
 
 The map does not record the lineage of a replaced collection. So the last fix can also orphan a replica because of another collection's recovery, which costs only space.
 
+**A bug of the first fix,** found by another independent test: a node offered its running parent instead of its former replica of the child, which had the writes
+from after the cutover. Both are now candidates.
+
 **Rejected by reasoning.** Accepting former replicas from before a recovery would fix the first two cases at once. But a later recovery would then revive the points of a
 history that the operator has given up.
 

@@ -575,10 +575,11 @@ fn recovery_continues_from_the_parent_of_a_survivor_that_has_missed_the_end_of_t
     }
 }
 
-/// The returning host has a former replica of the parent, or else is a member of only the parent.
+/// The returning host has a former replica of the parent, or else is a member of only the parent. It
+/// can also have former replicas of the children, with later writes.
 #[test]
 fn recovery_derives_a_child_from_a_parent_that_is_not_retired() {
-    for is_parent_member in [false, true] {
+    for (is_parent_member, has_children) in [(false, false), (true, false), (true, true)] {
         Layout::new(12, 1)
             .with_rebuilds()
             .run_scenario(async |scenario| {
@@ -597,8 +598,16 @@ fn recovery_derives_a_child_from_a_parent_that_is_not_retired() {
                 }
                 let retirement = scenario.hold_on_all_hosts("split.retire");
                 let switch = start_and_hold(scenario, 2, "split.switch").await;
-                absent.machine.kill_process();
+                if !has_children {
+                    absent.machine.kill_process();
+                }
                 drop(switch);
+                if has_children {
+                    retirement.wait_for_hits(1).await;
+                    scenario.upsert_scripted_keys(&absent).await.unwrap();
+                    sleep_seconds(1.0).await;
+                    absent.machine.kill_process();
+                }
                 wait_for_condition(|| is_switched(scenario) && is_rebuilt()).await;
                 for host in (0..2).flat_map(|index| scenario.list_replica_hosts(index)) {
                     host.machine.kill_process();
