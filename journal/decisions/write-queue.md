@@ -17,12 +17,12 @@ A backlog in the log can be neither refused nor bypassed by reads. So it now for
 
 | Part | Rule | Why |
 | --- | --- | --- |
-| Window | The unapplied bytes of a shard double while writes take under 200 ms more than the fastest one, and halve otherwise | A fixed 4 MiB for 64 shards would be 25 s of a 10 MiB/s disk. One window per node would let a blocked shard hold all others. |
+| Window | The [estimated cost](../bugs/writes/small-writes-with-a-high-cost.md) of a shard's unapplied writes doubles while they take under 200 ms more than the fastest one, and halves otherwise | A fixed 4 MiB for 64 shards would be 25 s of a 10 MiB/s disk. One window per node would let a blocked shard hold all others. |
 | Memtables | A write waits at 3/4 of the limit, on the leader and on a quorum. Followers send reports while they are above it | The last quarter is for entries that other leaders have admitted. Waiting for all voters would let one slow disk fail writes. |
 | Overload | The queue has not been empty for 2 s, and holds more than it passes in a second, and more than 16 writes | The wait in this queue excludes failovers and a transfer's intended delays, so neither needs a special case. |
 | Refusal | The leader tells the coordinator of each further write to refuse that shard for the excess wait | If 64 leaders each refused half of their parts, no write to all shards would succeed. |
 
-Deletions pass the queue. A write by filter first searches, so it keeps the controller of reads, whose slot it now holds until it ends.
+Deletions have a queue of their own, with only the window. A write by filter first searches, so it keeps the controller of reads, whose slot it now holds until it ends.
 
 ## Results
 
@@ -62,8 +62,7 @@ kept the window at its minimum. These are the successes and refusals of closed l
 
 ## Limits
 
-- The minimum latency never expires, because a recent minimum would rise with a standing backlog. So a latency that rises by over 200 ms
-  while the process runs still shrinks the window to two large writes, or 32 small ones.
+- A latency that [rises](../bugs/writes/window-after-a-latency-rise.md) to over 1.2 s still shrinks the window to two large writes, or 32 small ones.
 - The first 2 s of an overload are admitted whole. At five times the capacity, they took 10 s to drain.
 - Each coordinator still sends one write per notice, which lasts at most 2 s. With very many coordinators and a stopped flush, only the timeout
   of 20 s bounds the queue. At cluster version 3 there are no notices or reports between nodes.

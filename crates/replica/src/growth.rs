@@ -1,6 +1,6 @@
-//! Estimates the disk space and the memory of a serialized `ShardCommand`.
+//! Estimates the disk space, the memory and the CPU time of a serialized `ShardCommand`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::{Error, MapVersion, PayloadUpdate, PointChange, PointId, Result};
@@ -9,11 +9,14 @@ use liveshard_storage::{PointWrite, ReplicaStore, ShardWrite, View, measure_repe
 
 use crate::{ShardCommand, state_machine::DECODING_COST_NS_PER_BYTE};
 
+/// The time in which a fast network and disk replicate, log and flush one byte.
+const STORED_BYTE_COST_NS: u64 = 4;
+
 /// Returns `None` unless `command` is an upsert, whose decoding would copy all its vectors.
-fn count_upserted_points(command: &[u8]) -> Option<u64> {
-    // These are the indexes of `ShardCommand::Write`, `Upsert` and `ConditionalUpsert`.
+pub(crate) fn count_upserted_points(command: &[u8]) -> Option<u64> {
+    // These are the indexes of `ShardCommand::Write` and `Upsert`.
     match postcard::from_bytes::<(u32, MapVersion, u32, u64)>(command) {
-        Ok((0, _, 0 | 2, point_count)) => Some(point_count),
+        Ok((0, _, 0, point_count)) => Some(point_count),
         _ => None,
     }
 }
@@ -67,8 +70,8 @@ pub struct WriteCost {
     /// The size of the records that the command stores without containing them: the copies of one
     /// payload for many points or array elements, and the unchanged parts of its points.
     pub rewritten_bytes: u64,
-    /// Counts a point once per mention, also in a deletion.
-    pub point_count: u64,
+    /// The result of `View::estimate_apply_ns`. It is 0 for a command that names no point.
+    pub apply_ns: u64,
 }
 
 impl WriteCost {
@@ -82,11 +85,11 @@ impl WriteCost {
             command_bytes: command.len() as u64,
             ..Self::default()
         };
-        if let Some(point_count) = count_upserted_points(command) {
-            return Ok(Self {
-                point_count,
-                ..cost
-            });
+        if let Some(point_count) = count_upserted_points(command)
+            && let Some(apply_ns) = view.estimate_plain_upsert_ns(point_count as usize)
+        {
+            cost.apply_ns = apply_ns as u64;
+            return Ok(cost);
         }
         let (cost_ns, job_view, command) = (
             command.len() * DECODING_COST_NS_PER_BYTE,
@@ -95,15 +98,17 @@ impl WriteCost {
         );
         let decode_write = move || match postcard::from_bytes(&command) {
             Ok(ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. }) => {
-                Some((estimate_write(&job_view, &write), write))
+                let apply_ns = job_view.estimate_apply_ns(&write);
+                Some((estimate_write(&job_view, &write), apply_ns, write))
             }
             _ => None,
         };
-        let Some((mut rewritten_bytes, write)) = runtime.run_apply_job(cost_ns, decode_write).await
+        let Some((mut rewritten_bytes, apply_ns, write)) =
+            runtime.run_apply_job(cost_ns, decode_write).await
         else {
             return Ok(cost);
         };
-        cost.point_count = write.count_points() as u64;
+        cost.apply_ns = apply_ns as u64;
         if write.has_repeated_merge() {
             match measure_repeated_merge(runtime, view, write).await {
                 Ok(byte_count) => rewritten_bytes = byte_count,
@@ -119,6 +124,11 @@ impl WriteCost {
     /// The size that the command adds to the memtables and the files of each replica.
     pub fn get_stored_bytes(&self) -> u64 {
         self.command_bytes + self.rewritten_bytes
+    }
+
+    /// The time of the slower stage on fast hardware: storing the command, or applying it.
+    pub fn estimate_duration(&self) -> Duration {
+        Duration::from_nanos((self.get_stored_bytes() * STORED_BYTE_COST_NS).max(self.apply_ns))
     }
 }
 

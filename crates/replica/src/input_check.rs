@@ -1,13 +1,17 @@
 //! Keeps a write that needs a corrupt record out of the log of an only replica.
 
 use bytes::Bytes;
-use liveshard_model::{MapVersion, Result};
+use liveshard_model::Result;
 
-use crate::{ShardCommand, ShardReplica, state_machine::DECODING_COST_NS_PER_BYTE};
+use crate::{
+    ShardCommand, ShardReplica, growth::count_upserted_points,
+    state_machine::DECODING_COST_NS_PER_BYTE,
+};
 
 /// With other voters there is no check: they apply `command`, and provide the record for a repair.
 pub(crate) async fn check_command_inputs(replica: &ShardReplica, command: &Bytes) -> Result<()> {
-    if is_upsert(command) || !is_sole_voter(replica) {
+    // An upsert reads no record.
+    if count_upserted_points(command).is_some() || !is_sole_voter(replica) {
         return Ok(());
     }
     let (store, command) = (replica.get_store(), command.clone());
@@ -33,16 +37,9 @@ fn is_sole_voter(replica: &ShardReplica) -> bool {
     (status.applied_configuration.list_voters()).eq([group.get_member()])
 }
 
-/// An upsert reads no record. Only its variant indexes are decoded, because it can be large.
-fn is_upsert(command: &[u8]) -> bool {
-    matches!(
-        postcard::from_bytes::<(u32, MapVersion, u32)>(command),
-        Ok((0, _, 0))
-    )
-}
-
 #[cfg(test)]
 mod tests {
+    use liveshard_model::MapVersion;
     use liveshard_storage::ShardWrite;
 
     use super::*;
@@ -51,7 +48,8 @@ mod tests {
     fn prefix_identifies_an_upsert() {
         let map_version = MapVersion(300);
         let encode_write = |write| ShardCommand::Write { map_version, write }.to_bytes();
-        assert!(is_upsert(&encode_write(ShardWrite::Upsert(Vec::new()))));
-        assert!(!is_upsert(&encode_write(ShardWrite::Batch(Vec::new()))));
+        let count_points = |write| count_upserted_points(&encode_write(write));
+        assert_eq!(count_points(ShardWrite::Upsert(Vec::new())), Some(0));
+        assert_eq!(count_points(ShardWrite::Batch(Vec::new())), None);
     }
 }

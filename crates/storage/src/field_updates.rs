@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use liveshard_model::{FieldType, JsonPath, PathStep, Payload};
+use liveshard_model::{JsonPath, PathStep, Payload};
 use liveshard_payload_index::{FieldIndex, FieldValues, encode_value_text};
 use liveshard_rows::Row;
 
-use crate::{term_budget::TermBudget, view::FieldIndexes};
+use crate::{apply_cost::is_text_index, term_budget::TermBudget, view::FieldIndexes};
 
 /// The approximate costs of adding or removing one posting, and of parsing one byte of a payload.
-const POSTING_COST_NS: usize = 300;
+pub(crate) const POSTING_COST_NS: usize = 300;
 const PAYLOAD_BYTE_COST_NS: usize = 20;
 /// The approximate highest ratio of the memory for parsing and indexing a payload to its size.
 pub(crate) const PARSED_SIZE_FACTOR: usize = 64;
@@ -95,9 +95,9 @@ pub(crate) fn estimate_indexing_cost_ns(
     let payload_bytes: usize = payload_sizes.sum();
     let count_postings = |index: &FieldIndex| {
         let old_counts = updates.iter().map(|update| index.get_key_count(update.row));
-        let new_count = match index.get_field_type() {
-            FieldType::Text(_) | FieldType::PrefixKeyword => payload_bytes,
-            _ => updates.len(),
+        let new_count = match is_text_index(index) {
+            true => payload_bytes,
+            false => updates.len(),
         };
         old_counts.sum::<usize>() + new_count
     };
@@ -112,6 +112,7 @@ pub(crate) fn estimate_indexing_cost_ns(
 
 #[cfg(test)]
 mod tests {
+    use liveshard_model::FieldType;
     use liveshard_simulator::run_simulation;
 
     use super::*;

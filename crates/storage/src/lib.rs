@@ -9,6 +9,7 @@
 //! view at one log index. The store has no log of its own: after [`ReplicaStore::open`], the
 //! caller applies the later entries again. See `journal/decisions/storage-layout.md`.
 
+mod apply_cost;
 mod checkpoint;
 mod codebook_store;
 mod context;

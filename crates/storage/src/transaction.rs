@@ -12,6 +12,10 @@ use crate::{PointWrite, ShardWrite, VectorColumn, VectorWrite, View, WriteOutcom
 const ITEM_COST_NS: usize = 500;
 const PAYLOAD_BYTE_COST_NS: usize = 5;
 
+pub(crate) fn estimate_passes_ns(pass_count: usize, payload_bytes: usize) -> usize {
+    pass_count * (ITEM_COST_NS + payload_bytes * PAYLOAD_BYTE_COST_NS)
+}
+
 /// The net effect of a transaction on one point.
 pub(crate) enum Mutation {
     Delete(PointId),
@@ -281,8 +285,7 @@ impl Transaction {
                 } => writes_vectors = true,
                 _ => {}
             }
-            cost_ns
-                .saturating_add(pass_count * (ITEM_COST_NS + payload_bytes * PAYLOAD_BYTE_COST_NS))
+            cost_ns.saturating_add(estimate_passes_ns(pass_count, payload_bytes))
         });
         PointEstimate {
             cost_ns,

@@ -1,10 +1,10 @@
-//! Delays a growing write on its shard's leader until a quorum can apply it at once. See
+//! Delays a write on its shard's leader until a quorum can apply it at once. See
 //! `journal/decisions/write-queue.md`.
 
 use std::time::Duration;
 
 use liveshard_model::{ClusterVersion, NodeId, SpaceLevel};
-use liveshard_replica::ShardReplica;
+use liveshard_replica::{ShardReplica, WriteCost};
 use liveshard_replication::{OverloadCause, ProposeError};
 use liveshard_shard_map::TransferCause;
 use liveshard_storage::WriteAdmission;
@@ -48,14 +48,14 @@ pub(crate) async fn wait_for_write_limit(
     }
 }
 
-/// Passes a command of `byte_count` bytes from `coordinator_id` through the `queue` of `replica`.
+/// Passes a growing write from `coordinator_id` through the `queue` of `replica`.
 /// The caller holds the result until the command is applied.
 pub(crate) async fn wait_for_admission<'a>(
     server: &ProposalServer,
     replica: &ShardReplica,
     queue: &'a ShardQueue,
     coordinator_id: NodeId,
-    byte_count: usize,
+    cost: WriteCost,
 ) -> Result<(WindowSlot<'a>, Option<WriteAdmission>), ProposeError> {
     let entry = queue.enqueue_write();
     if let Some(refusal_duration) = queue.estimate_excess_wait() {
@@ -69,19 +69,37 @@ pub(crate) async fn wait_for_admission<'a>(
             server.transport.send_message(coordinator_id, &notice);
         }
     }
-    let wait_for_leadership_loss = async {
-        let mut statuses = replica.get_group().subscribe_status();
-        let status = statuses.wait_for(|status| !status.is_leader || status.is_stopped);
-        Some(status.await.ok()?.leader?.node_id)
-    };
-    let memtable_admission = wait_for_memtables(server, replica, byte_count);
+    let memtable_admission = wait_for_memtables(server, replica, cost.get_stored_bytes());
     tokio::select! {
         biased;
-        admission = entry.wait_for_slot(byte_count, memtable_admission) => Ok(admission),
-        leader = wait_for_leadership_loss => Err(ProposeError::NotLeader { leader }),
+        admission = entry.wait_for_slot(cost.estimate_duration(), memtable_admission) => Ok(admission),
+        error = wait_for_leadership_loss(replica) => Err(error),
         () = sleep(ADMISSION_TIMEOUT) => Err(ProposeError::Overloaded(OverloadCause::QueueTimeout {
             timeout: ADMISSION_TIMEOUT,
         })),
+    }
+}
+
+/// A deletion waits only for the window of `queue`, and is never refused here.
+pub(crate) async fn wait_for_deletion_slot<'a>(
+    replica: &ShardReplica,
+    queue: &'a ShardQueue,
+    cost: WriteCost,
+) -> Result<WindowSlot<'a>, ProposeError> {
+    let admission = (queue.enqueue_write()).wait_for_slot(cost.estimate_duration(), async {});
+    tokio::select! {
+        biased;
+        (slot, ()) = admission => Ok(slot),
+        error = wait_for_leadership_loss(replica) => Err(error),
+    }
+}
+
+async fn wait_for_leadership_loss(replica: &ShardReplica) -> ProposeError {
+    let mut statuses = replica.get_group().subscribe_status();
+    let status = statuses.wait_for(|status| !status.is_leader || status.is_stopped);
+    let leader = status.await.ok().and_then(|status| status.leader);
+    ProposeError::NotLeader {
+        leader: leader.map(|leader| leader.node_id),
     }
 }
 
@@ -89,7 +107,7 @@ pub(crate) async fn wait_for_admission<'a>(
 async fn wait_for_memtables(
     server: &ProposalServer,
     replica: &ShardReplica,
-    byte_count: usize,
+    byte_count: u64,
 ) -> Option<WriteAdmission> {
     let (group, mut lag_start_time) = (replica.get_group(), None);
     loop {
@@ -97,7 +115,7 @@ async fn wait_for_memtables(
         let is_lagging =
             |node_id| (server.peer_pressures).has_flush_backlog(node_id, replica.get_key());
         if configuration.is_quorum(|voter| !is_lagging(voter.node_id)) {
-            let admission = replica.get_store().try_admit_write(byte_count as u64);
+            let admission = replica.get_store().try_admit_write(byte_count);
             if admission.is_some() || server.storage.get_space_level() >= SpaceLevel::Low {
                 return admission;
             }

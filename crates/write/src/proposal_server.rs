@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    overload_notices::OverloadedShards, pressure_reports::PeerPressures, shard_queue::ShardQueue,
+    overload_notices::OverloadedShards, pressure_reports::PeerPressures, shard_queue::ShardQueues,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -109,7 +109,7 @@ pub struct ProposalServer {
     pub(crate) cluster: Cluster,
     pub(crate) storage: Arc<StorageContext>,
     pub(crate) reconciler: Reconciler,
-    pub(crate) queues: Mutex<BTreeMap<GlobalShardId, Arc<ShardQueue>>>,
+    pub(crate) queues: Mutex<BTreeMap<GlobalShardId, Arc<ShardQueues>>>,
     pub(crate) peer_pressures: PeerPressures,
     pub(crate) overloaded_shards: OverloadedShards,
 }

@@ -15,12 +15,12 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 
 use crate::{
-    leader_admission::{wait_for_admission, wait_for_write_limit},
+    leader_admission::{wait_for_admission, wait_for_deletion_slot, wait_for_write_limit},
     memory_admission::{charge_proposal, check_point_memory},
     overload_notices::OverloadedShards,
     pressure_reports::{PeerPressures, send_pressure_reports},
     proposal_server::{Proposal, ProposalFailure, ProposalResult, ProposalServer},
-    shard_queue::ShardQueue,
+    shard_queue::ShardQueues,
     space_admission::reserve_write_space,
 };
 
@@ -70,7 +70,7 @@ impl ProposalServer {
         server
     }
 
-    fn get_queue(&self, global_shard_id: GlobalShardId) -> Arc<ShardQueue> {
+    fn get_queues(&self, global_shard_id: GlobalShardId) -> Arc<ShardQueues> {
         let mut queues = self.queues.lock();
         if !queues.contains_key(&global_shard_id) {
             let table = self.reconciler.load_table();
@@ -91,20 +91,19 @@ pub(crate) async fn propose_locally(
         .ok_or(ProposalFailure::NotOpen)?;
     let _timer = server.runtime.start_stage(Stage::WriteCommit);
     let cost = compute_write_cost(&server.runtime, &replica, &proposal.command).await?;
-    let byte_count = cost.get_stored_bytes() as usize;
-    if proposal.is_growth {
-        wait_for_write_limit(server, &replica, byte_count).await?;
-    }
-    let queue = server.get_queue(proposal.global_shard_id);
-    let admission = match proposal.is_growth {
-        true => {
-            Some(wait_for_admission(server, &replica, &queue, coordinator_id, byte_count).await?)
-        }
-        false => None,
-    };
-    if proposal.is_growth {
+    let queues = server.get_queues(proposal.global_shard_id);
+    let admission = if proposal.is_growth {
+        wait_for_write_limit(server, &replica, cost.get_stored_bytes() as usize).await?;
+        let admission =
+            wait_for_admission(server, &replica, &queues.growth, coordinator_id, cost).await?;
         check_point_memory(server, &replica, &proposal.command).await?;
-    }
+        Some(admission)
+    } else if cost.apply_ns > 0 {
+        let slot = wait_for_deletion_slot(&replica, &queues.deletions, cost).await?;
+        Some((slot, None))
+    } else {
+        None
+    };
     // Two replicas of a shard can both be on the minority side of a split (G7).
     if !server.cluster.has_node_majority() {
         return Err(ProposalFailure::NoNodeMajority);

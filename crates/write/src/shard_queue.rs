@@ -6,12 +6,18 @@ use std::{collections::VecDeque, time::Duration};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-/// The window stops growing once writes take this much longer than `State::min_latency`.
+/// The window stops growing once writes take this much longer than `State::base_latency`.
 const TARGET_DELAY: Duration = Duration::from_millis(200);
-const MIN_WINDOW_BYTES: usize = 256 << 10;
-const MAX_WINDOW_BYTES: usize = 64 << 20;
-/// A smaller write counts as this size.
-const MIN_WRITE_BYTES: usize = 8 << 10;
+/// The window and all costs are in the unit of `WriteCost::estimate_duration`, which assumes fast
+/// hardware. These bounds correspond to 256 kB and 64 MB.
+const MIN_WINDOW: Duration = Duration::from_micros(1024);
+const MAX_WINDOW: Duration = Duration::from_millis(256);
+/// A cheaper write counts with this cost.
+const MIN_WRITE_COST: Duration = Duration::from_micros(32);
+/// If all writes at `MIN_WINDOW` are slow for this long, the latency without a backlog has risen.
+const BASE_LATENCY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The backlogs of other shards look like such a rise, and would otherwise raise each other without limit.
+const MAX_RAISED_BASE_LATENCY: Duration = Duration::from_secs(1);
 /// A queue that empties within this time holds a burst, such as the retries after a failover.
 const BURST_DURATION: Duration = Duration::from_secs(2);
 /// Beyond a burst, the queue holds the writes that it passes in this time.
@@ -22,8 +28,15 @@ const OBSERVATION_PERIOD: Duration = Duration::from_secs(10);
 /// So few writes are never an overload, so the workers of a bulk load only slow down.
 const MIN_QUEUE_CAPACITY: usize = 16;
 
-/// Passes writes to the log of one shard in the order of their arrival, within a window of
-/// unapplied bytes.
+/// Deletions free the space and the memory that other writes may wait for, so they have their own queue.
+#[derive(Default)]
+pub(crate) struct ShardQueues {
+    pub growth: ShardQueue,
+    pub deletions: ShardQueue,
+}
+
+/// Passes writes to the log of one shard in the order of their arrival, within a window that bounds
+/// the cost of the unapplied ones.
 pub(crate) struct ShardQueue {
     /// Held by the first write of the queue.
     head: tokio::sync::Mutex<()>,
@@ -32,10 +45,12 @@ pub(crate) struct ShardQueue {
 }
 
 struct State {
-    window_bytes: usize,
+    window: Duration,
     /// The shortest time from proposal to application, which a smaller window would not reduce.
-    min_latency: Duration,
-    unapplied_bytes: usize,
+    base_latency: Duration,
+    /// Since when all writes have been slow at `MIN_WINDOW`, and the lowest of their latencies.
+    slow_period: Option<(Instant, Duration)>,
+    unapplied_cost: Duration,
     queued_count: usize,
     last_empty_time: Instant,
     last_overload_time: Option<Instant>,
@@ -49,7 +64,7 @@ pub(crate) struct QueueEntry<'a>(&'a ShardQueue);
 /// The part of the window that a write occupies until it is applied.
 pub(crate) struct WindowSlot<'a> {
     queue: &'a ShardQueue,
-    byte_count: usize,
+    cost: Duration,
     start_time: Instant,
 }
 
@@ -59,9 +74,10 @@ impl Default for ShardQueue {
             head: Default::default(),
             slot_released: Notify::new(),
             state: Mutex::new(State {
-                window_bytes: MIN_WINDOW_BYTES,
-                min_latency: Duration::MAX,
-                unapplied_bytes: 0,
+                window: MIN_WINDOW,
+                base_latency: Duration::MAX,
+                slow_period: None,
+                unapplied_cost: Duration::ZERO,
                 queued_count: 0,
                 last_empty_time: Instant::now(),
                 last_overload_time: None,
@@ -114,13 +130,27 @@ impl State {
         self.dequeue_times.len() as f64 / duration.max(BURST_DURATION).as_secs_f64()
     }
 
-    /// Two writes of any size fit, so that one can commit while the other is applied.
-    fn compute_slot_bytes(&self, command_bytes: usize) -> usize {
-        command_bytes.clamp(MIN_WRITE_BYTES, self.window_bytes / 2)
+    /// Two writes of any cost fit, so that one can commit while the other is applied.
+    fn compute_slot_cost(&self, write_cost: Duration) -> Duration {
+        write_cost.clamp(MIN_WRITE_COST, self.window / 2)
     }
 
-    fn has_free_slot(&self, command_bytes: usize) -> bool {
-        self.unapplied_bytes + self.compute_slot_bytes(command_bytes) <= self.window_bytes
+    fn has_free_slot(&self, write_cost: Duration) -> bool {
+        self.unapplied_cost + self.compute_slot_cost(write_cost) <= self.window
+    }
+
+    /// A standing backlog raises every recent latency, so only writes at `MIN_WINDOW` can raise the base.
+    fn update_base_latency(&mut self, latency: Duration) {
+        self.base_latency = self.base_latency.min(latency);
+        if self.window > MIN_WINDOW || latency <= self.base_latency + TARGET_DELAY {
+            return self.slow_period = None;
+        }
+        let (start_time, min_latency) = self.slow_period.get_or_insert((Instant::now(), latency));
+        *min_latency = latency.min(*min_latency);
+        if start_time.elapsed() >= BASE_LATENCY_TIMEOUT {
+            self.base_latency = MAX_RAISED_BASE_LATENCY.min(*min_latency);
+            self.slow_period = None;
+        }
     }
 }
 
@@ -128,23 +158,23 @@ impl<'a> QueueEntry<'a> {
     /// Waits for the earlier writes, for the window, and then for `admission`.
     pub async fn wait_for_slot<T>(
         self,
-        command_bytes: usize,
+        write_cost: Duration,
         admission: impl Future<Output = T>,
     ) -> (WindowSlot<'a>, T) {
         let queue = self.0;
         let _head = queue.head.lock().await;
-        while !queue.state.lock().has_free_slot(command_bytes) {
+        while !queue.state.lock().has_free_slot(write_cost) {
             queue.slot_released.notified().await;
         }
         let output = admission.await;
         let (start_time, mut state) = (Instant::now(), queue.state.lock());
-        let byte_count = state.compute_slot_bytes(command_bytes);
-        state.unapplied_bytes += byte_count;
+        let cost = state.compute_slot_cost(write_cost);
+        state.unapplied_cost += cost;
         state.remove_old_dequeue_times();
         state.dequeue_times.push_back(start_time);
         let slot = WindowSlot {
             queue,
-            byte_count,
+            cost,
             start_time,
         };
         (slot, output)
@@ -162,19 +192,82 @@ impl WindowSlot<'_> {
     pub fn complete_write(self) {
         let mut state = self.queue.state.lock();
         let latency = self.start_time.elapsed();
-        state.min_latency = state.min_latency.min(latency);
-        if latency - state.min_latency > TARGET_DELAY {
-            let window_bytes = state.window_bytes.saturating_sub(self.byte_count / 2);
-            state.window_bytes = MIN_WINDOW_BYTES.max(window_bytes);
-        } else if state.queued_count > 0 && 2 * state.unapplied_bytes > state.window_bytes {
-            state.window_bytes = MAX_WINDOW_BYTES.min(state.window_bytes + self.byte_count);
+        state.update_base_latency(latency);
+        if latency > state.base_latency + TARGET_DELAY {
+            state.window = MIN_WINDOW.max(state.window.saturating_sub(self.cost / 2));
+        } else if state.queued_count > 0 && 2 * state.unapplied_cost > state.window {
+            state.window = MAX_WINDOW.min(state.window + self.cost);
         }
     }
 }
 
 impl Drop for WindowSlot<'_> {
     fn drop(&mut self) {
-        self.queue.state.lock().unapplied_bytes -= self.byte_count;
+        self.queue.state.lock().unapplied_cost -= self.cost;
         self.queue.slot_released.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+    use liveshard_simulator::run_simulation;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const WRITE_COST: Duration = Duration::from_millis(1);
+
+    /// Runs 48 closed loops for `duration`, and returns the highest number of concurrent writes.
+    async fn run_writers(
+        queue: &ShardQueue,
+        duration: Duration,
+        commit_write: impl AsyncFn(),
+    ) -> usize {
+        let (start_time, running_count, max_count) = (Instant::now(), Cell::new(0), Cell::new(0));
+        join_all((0..48).map(async |_| {
+            while start_time.elapsed() < duration {
+                let (slot, ()) = (queue.enqueue_write().wait_for_slot(WRITE_COST, async {})).await;
+                running_count.update(|count| count + 1);
+                max_count.update(|count| count.max(running_count.get()));
+                commit_write().await;
+                running_count.update(|count| count - 1);
+                slot.complete_write();
+            }
+        }))
+        .await;
+        max_count.get()
+    }
+
+    #[test]
+    fn window_recovers_from_a_lasting_rise_of_the_latency() {
+        run_simulation(1, async |_| {
+            let queue = ShardQueue::default();
+            let run_at_latency = async |duration, latency_ms| {
+                let commit_write = async || sleep(Duration::from_millis(latency_ms)).await;
+                run_writers(&queue, duration, commit_write).await
+            };
+            run_at_latency(Duration::from_secs(1), 1).await;
+            run_at_latency(Duration::from_secs(15), 220).await;
+            assert_eq!(run_at_latency(Duration::from_secs(1), 220).await, 48);
+        });
+    }
+
+    #[test]
+    fn standing_backlog_does_not_raise_the_base_latency() {
+        for (service_ms, max_count) in [(20, 16), (300, 4)] {
+            run_simulation(1, async |_| {
+                let (queue, server) = (ShardQueue::default(), tokio::sync::Mutex::new(()));
+                let commit_write = async || {
+                    let _guard = server.lock().await;
+                    sleep(Duration::from_millis(service_ms)).await
+                };
+                run_writers(&queue, Duration::from_secs(600), commit_write).await;
+                let count = run_writers(&queue, Duration::from_secs(10), commit_write).await;
+                assert!(count <= max_count, "{count} writes of {service_ms} ms");
+            });
+        }
     }
 }

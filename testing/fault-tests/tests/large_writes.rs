@@ -1,5 +1,7 @@
 //! Writes whose effect or whose filter is far larger than one log entry should be.
 
+use std::ops::Range;
+
 use futures::future::{join, join_all};
 use liveshard_fault_tests::{Host, TestCluster, create_collection_request, create_point};
 use liveshard_model::*;
@@ -256,4 +258,90 @@ fn lagging_flush_refuses_writes_and_blocks_no_read() {
         drop(failpoint);
         write_point(key).await.unwrap();
     });
+}
+
+fn create_change(keys: Range<u64>, change: PointChange) -> WriteRequest {
+    let selector = PointSelector::Ids(keys.map(PointId::Integer).collect());
+    WriteRequest::Change { selector, change }
+}
+
+#[test]
+fn deletion_passes_the_upserts_that_wait_for_a_flush() {
+    run_simulation(1, async |simulation| {
+        let host = start_cluster(&simulation, 1).await.get_host(0);
+        let _failpoint = (host.machine.get_failpoints()).hold_failpoint("storage.flush");
+        let upserts = join_all((POINT_COUNT..POINT_COUNT + 100).map(|key| {
+            let point = create_text_point(key, "x".repeat(10_000));
+            write_points(&host, WriteRequest::Upsert(vec![point]))
+        }));
+        let deletion = async {
+            sleep(Duration::from_secs(5)).await;
+            write_points(&host, create_change(0..10, PointChange::Delete)).await
+        };
+        tokio::select! {
+            biased;
+            _ = upserts => panic!("the deletion ended after all upserts"),
+            result = deletion => assert!(result.is_ok(), "{result:?}"),
+        }
+    });
+}
+
+/// Reads wait for every committed entry, so the backlog of writes must stay out of the log.
+#[test]
+fn log_holds_two_unapplied_writes_that_are_small_and_expensive() {
+    const BATCH_POINT_COUNT: u64 = 40;
+    let create_points = |keys: Range<u64>| {
+        Vec::from_iter(keys.map(|key| create_text_point(key, format!("word{key} ").repeat(8))))
+    };
+    let create_update = |keys| {
+        let payload = Payload::from_object(json!({"price": 1}).as_object().unwrap());
+        let update = PayloadUpdate::Merge { payload, key: None };
+        create_change(keys, PointChange::UpdatePayload(update))
+    };
+    let create_deletion = |keys| create_change(keys, PointChange::Delete);
+    let create_filtered_deletion = |keys: Range<u64>| WriteRequest::Change {
+        selector: PointSelector::Filter(Filter::from(Condition::Field {
+            key: "upsert_id".parse().unwrap(),
+            predicate: Predicate::MatchAny(
+                keys.map(|key| MatchValue::Integer(key as i64)).collect(),
+            ),
+        })),
+        change: PointChange::Delete,
+    };
+    let request_kinds: [&dyn Fn(Range<u64>) -> WriteRequest; _] = [
+        &create_deletion,
+        &create_filtered_deletion,
+        &create_update,
+        &|keys| WriteRequest::Batch(vec![create_deletion(keys.clone()), create_deletion(keys)]),
+        &|keys| create_change(keys, PointChange::DeleteVectors(vec![VectorName::new()])),
+        &|keys| WriteRequest::UpdateVectors {
+            points: create_points(keys),
+            filter: None,
+        },
+        &|keys| WriteRequest::Upsert(create_points(keys)),
+    ];
+    for (kind_index, create_request) in request_kinds.into_iter().enumerate() {
+        run_simulation(1, async |simulation| {
+            let cluster = start_cluster(&simulation, 1).await;
+            let host = cluster.get_host(0);
+            let replica = host.find_replica(cluster.get_collection(NAME).shards[0].key);
+            let group = replica.unwrap().get_group().clone();
+            sleep(Duration::from_secs(5)).await;
+            let failpoints = host.machine.get_failpoints();
+            let failpoint = failpoints.hold_failpoint("replication.apply_batch");
+            let writes = join_all((0..16).map(|index| {
+                let keys = index * BATCH_POINT_COUNT..(index + 1) * BATCH_POINT_COUNT;
+                write_points(&host, create_request(keys))
+            }));
+            let count_entries = async {
+                sleep(Duration::from_millis(500)).await;
+                let progress = group.get_progress();
+                drop(failpoint);
+                progress.last_index - progress.applied_index
+            };
+            let (results, entry_count) = join(writes, count_entries).await;
+            assert_eq!(entry_count, 2, "request kind {kind_index}");
+            assert!(results.iter().all(Result::is_ok), "{results:?}");
+        });
+    }
 }

@@ -1,0 +1,19 @@
+# Small writes with a high cost passed the window, and blocked all searches
+
+**Found by** an independent, model-run test of nodes at their limits.
+
+**How it showed.** 16 workers deleted 5,000 points with an indexed text per request. Each request took 0.6 s alone, and the slowest search 13 to 15 s.
+With disks of 10 MiB/s, 100 clients that each set a price on 500 points of 8 kB failed a quarter of all searches.
+
+**Cause.** Reads wait for every committed entry, and the [window](../../decisions/write-queue.md) that bounds those counted the bytes of the command. Deletions bypassed it,
+because one flag stood both for "needs no space" and for "is cheap to apply". The same held for any write whose cost is not its size: updates of payloads and vectors,
+conditional writes with a large filter, and upserts of indexed text behind a window that vectors had widened.
+
+**Fix.** `WriteCost` estimates the time of a command from its stored bytes, its points, the postings that it adds and removes, and the passes of its filter. The window counts that time.
+Deletions have a second queue with the same rules. It waits for no flush, has no timeout of its own, and causes no refusal.
+
+**Rejected.** One queue for both. Deletions would have to overtake the upserts that wait for a flush, and each entry of a deletion by filter would wait for a whole bulk load's queue.
+
+**Cost.** With a text index, a leader decodes each upsert once more. Reads can wait for two large writes of each queue.
+
+**Tests.** `log_holds_two_unapplied_writes_that_are_small_and_expensive` has seven kinds of write. `deletion_passes_the_upserts_that_wait_for_a_flush` guards the second queue, and passed before.
