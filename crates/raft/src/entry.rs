@@ -36,11 +36,24 @@ pub struct Payload(pub Bytes);
 
 const COMMAND_TAG: u8 = 1;
 const CONFIGURATION_TAG: u8 = 2;
+/// Since cluster version 5, like `RELEASE_TAG`.
+const DEFERRED_COMMAND_TAG: u8 = 3;
+const RELEASE_TAG: u8 = 4;
 
 impl Payload {
     /// The command is the concatenation of `header` and `body`.
     pub fn from_command(header: &[u8], body: &[u8]) -> Self {
         Self([&[COMMAND_TAG], header, body].concat().into())
+    }
+
+    /// Like `from_command`, for a command that stays invisible until a later entry with data commits.
+    pub fn from_deferred_command(header: &[u8], body: &[u8]) -> Self {
+        Self([&[DEFERRED_COMMAND_TAG], header, body].concat().into())
+    }
+
+    /// An entry without an effect that counts as data for read barriers, unlike an empty one.
+    pub(crate) fn create_release() -> Self {
+        Self(Bytes::from_static(&[RELEASE_TAG]))
     }
 
     pub(crate) fn from_configuration(configuration: &Configuration) -> Self {
@@ -52,7 +65,11 @@ impl Payload {
 impl Entry {
     pub fn to_command(&self) -> Option<Bytes> {
         let data = &self.payload.0;
-        (data.first() == Some(&COMMAND_TAG)).then(|| data.slice(1..))
+        matches!(data.first(), Some(&(COMMAND_TAG | DEFERRED_COMMAND_TAG))).then(|| data.slice(1..))
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        self.payload.0.first() == Some(&DEFERRED_COMMAND_TAG)
     }
 
     pub fn to_configuration(&self) -> Option<LoggedConfiguration> {

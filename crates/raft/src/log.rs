@@ -71,6 +71,11 @@ impl Log {
         self.last_index
     }
 
+    /// Every later entry is empty.
+    pub fn get_last_data_index(&self) -> u64 {
+        self.last_data_index
+    }
+
     pub fn get_commit_id(&self) -> LogId {
         self.get_id(self.commit_index)
     }

@@ -295,7 +295,7 @@ async fn pass_read_barrier(
     let groups: Vec<_> = replicas.iter().map(|replica| replica.get_group()).collect();
     let outcomes = server
         .replication
-        .wait_for_read_barrier(&groups, Instant::now() + BARRIER_TIMEOUT)
+        .wait_for_visible_writes(&groups, Instant::now() + BARRIER_TIMEOUT)
         .await;
     collect_outcomes(
         shard_ids,

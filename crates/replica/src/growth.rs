@@ -11,6 +11,7 @@ use crate::{ShardCommand, state_machine::DECODING_COST_NS_PER_BYTE};
 
 /// The time in which a fast network and disk replicate, log and flush one byte.
 const STORED_BYTE_COST_NS: u64 = 4;
+const MIN_LONG_WRITE_DURATION: Duration = Duration::from_millis(100);
 
 /// Returns `None` unless `command` is an upsert, whose decoding would copy all its vectors.
 pub(crate) fn count_upserted_points(command: &[u8]) -> Option<u64> {
@@ -129,6 +130,13 @@ impl WriteCost {
     /// The time of the slower stage on fast hardware: storing the command, or applying it.
     pub fn estimate_duration(&self) -> Duration {
         Duration::from_nanos((self.get_stored_bytes() * STORED_BYTE_COST_NS).max(self.apply_ns))
+    }
+
+    /// Whether reads should not wait for the command. Its commit then overlaps no other command's
+    /// application, so it must be a small part of its cost.
+    pub fn is_long_write(&self) -> bool {
+        let commit_duration = Duration::from_nanos(self.command_bytes * STORED_BYTE_COST_NS);
+        self.estimate_duration() >= MIN_LONG_WRITE_DURATION.max(4 * commit_duration)
     }
 }
 

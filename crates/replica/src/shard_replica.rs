@@ -14,7 +14,7 @@ use liveshard_model::{
     ArchiveCursor, ContentHash, Error, GlobalShardId, MapVersion, RestoreId, Result, VectorSchema,
 };
 use liveshard_replication::{
-    Group, InitialState, LogId, Member, ProposeError, Replication, RequestId,
+    CommandOptions, Group, InitialState, LogId, Member, ProposeError, Replication, RequestId,
     get_checkpoint_log_id, is_state_continued,
 };
 use liveshard_runtime::Pool;
@@ -277,19 +277,14 @@ impl ShardReplica {
         &self,
         request_id: RequestId,
         command: Bytes,
-        is_growth: bool,
+        options: CommandOptions,
     ) -> Result<(u64, ShardResponse), ProposeError> {
         if let Err(error) = check_command_inputs(self, &command).await {
             return Ok((0, ShardResponse::Rejected(error)));
         }
-        let applied = match is_growth {
-            true => self.group.propose_growth(Some(request_id), command).await?,
-            false => {
-                self.group
-                    .propose_command(Some(request_id), command)
-                    .await?
-            }
-        };
+        let applied = (self.group)
+            .propose_with_options(Some(request_id), command, options)
+            .await?;
         let response = postcard::from_bytes(&applied.response)
             .expect("the state machine serialized the response");
         Ok((self.state.to_point_version(applied.index), response))

@@ -117,6 +117,13 @@ fn create_initial_state_error() -> io::Error {
 pub(crate) struct ShardStateMachine(pub Arc<ShardState>);
 
 impl ShardStateMachine {
+    async fn wait_for_initial_state(&self) -> io::Result<()> {
+        match self.0.has_initial_state.wait().await {
+            true => Ok(()),
+            false => Err(create_initial_state_error()),
+        }
+    }
+
     pub async fn decode_command(
         &self,
         command: Bytes,
@@ -229,9 +236,7 @@ impl ShardStateMachine {
 #[async_trait]
 impl StateMachine for ShardStateMachine {
     async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes> {
-        if !*self.0.has_initial_state.wait().await {
-            return Err(create_initial_state_error());
-        }
+        self.wait_for_initial_state().await?;
         let encoded_command = command.clone();
         let (command, stamp) = self.decode_command(command).await?;
         let response = self.execute_command(index, command, stamp).await?;
@@ -246,6 +251,12 @@ impl StateMachine for ShardStateMachine {
 
     async fn lacks_memory(&mut self, command: Bytes) -> bool {
         has_new_point(&self.0.store, command).await
+    }
+
+    async fn defer_publication(&mut self) -> io::Result<()> {
+        self.wait_for_initial_state().await?;
+        self.0.store.defer_publication();
+        Ok(())
     }
 
     fn publish_state(&mut self) {

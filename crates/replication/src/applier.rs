@@ -6,7 +6,7 @@ use futures::FutureExt;
 use liveshard_raft::{Entry, LogId, MAX_APPEND_BYTES};
 use liveshard_runtime::{Backoff, Task};
 use liveshard_wal::WalError;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Applied, Group, GroupStatus, ProposeError, StateMachine,
@@ -16,6 +16,8 @@ use crate::{
 };
 
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The end of a handover, after which the leader can append a release, signals nothing.
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) type Outcome = Result<Applied, ProposeError>;
 
@@ -27,6 +29,7 @@ pub(crate) struct Applier {
     is_metadata_group: bool,
     /// Whether the next entry waits for memory.
     lacks_memory: bool,
+    unpublished_outcomes: Vec<(LogId, Outcome)>,
     checkpoint_task: Option<Task<Backoff>>,
     /// The checkpoint task returns the next value.
     checkpoint_backoff: Backoff,
@@ -47,6 +50,7 @@ impl Applier {
             state,
             is_metadata_group,
             lacks_memory: false,
+            unpublished_outcomes: Vec::new(),
             checkpoint_task: None,
             checkpoint_backoff: Backoff::for_background(),
         }
@@ -72,10 +76,18 @@ impl Applier {
             {
                 (self.checkpoint_task, self.checkpoint_backoff) = (None, backoff);
             }
+            // A release may need a voter that first installs a checkpoint of this replica.
             if self.checkpoint_task.is_none()
-                && (is_checkpoint_requested || self.state_machine.is_checkpoint_due())
+                && (is_checkpoint_requested
+                    || !self.state.is_unreleased && self.state_machine.is_checkpoint_due())
             {
                 self.start_checkpoint();
+            }
+            if self.state.is_unreleased {
+                if !self.try_publish_batch() {
+                    let _ = timeout(RELEASE_POLL_INTERVAL, self.wait_for_work()).await;
+                }
+                continue;
             }
             if indexes.is_empty() {
                 has_just_applied = false;
@@ -102,6 +114,10 @@ impl Applier {
             } else {
                 let byte_count = entries.iter().map(|entry| entry.payload.0.len()).sum();
                 reservation = Some(shared.context.entry_memory.charge_cached_bytes(byte_count));
+            }
+            // A deferred command forms a batch of its own.
+            if let Some(position) = entries.iter().position(Entry::is_deferred) {
+                entries.truncate(position.max(1));
             }
             if !self.retain_fitting_entries(&mut entries).await {
                 drop(reservation);
@@ -178,6 +194,12 @@ impl Applier {
     async fn apply_batch(&mut self, entries: Vec<Entry>) -> io::Result<()> {
         let runtime = &self.group.0.context.runtime;
         runtime.pass_failpoint("replication.apply_batch").await;
+        let deferred_id =
+            (entries.first().filter(|entry| entry.is_deferred())).map(|entry| entry.id);
+        if let Some(id) = deferred_id {
+            self.state_machine.defer_publication().await?;
+            self.group.start_deferral(id);
+        }
         let mut outcomes: Vec<(LogId, Outcome)> = Vec::with_capacity(entries.len());
         for entry in entries {
             if let Some(command) = entry.to_command() {
@@ -190,11 +212,23 @@ impl Applier {
             }
             self.state.applied_id = entry.id;
         }
+        self.state.is_unreleased = deferred_id.is_some();
+        self.unpublished_outcomes = outcomes;
+        self.try_publish_batch();
+        Ok(())
+    }
+
+    /// Returns false while the batch is a deferred command that has not been released.
+    fn try_publish_batch(&mut self) -> bool {
+        if self.state.is_unreleased && !self.group.request_release(self.state.applied_id.index) {
+            return false;
+        }
+        self.state.is_unreleased = false;
         self.state_machine.publish_state();
         let archived_index = self.state_machine.get_archived_index();
-        self.group
-            .complete_batch(&self.state, archived_index, outcomes);
-        Ok(())
+        let outcomes = std::mem::take(&mut self.unpublished_outcomes);
+        (self.group).complete_batch(&self.state, archived_index, outcomes);
+        true
     }
 
     async fn apply_command(&mut self, index: u64, encoded: &bytes::Bytes) -> io::Result<Outcome> {

@@ -17,10 +17,11 @@ use crate::{
     restrictions::StoredRestrictions,
 };
 
-/// Version 2 appends the ended sessions, and is written only if there are any.
+/// Version 2 appends the ended sessions, and is written only if there are any. Version 3 has the same
+/// body, and means `is_unreleased`.
 pub(crate) const REPLICATION_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSREPLS",
-    version: 2,
+    version: 3,
 };
 /// Version 2 appends the restrictions, and is written only while there are any.
 const HARD_STATE_FORMAT: FileFormat = FileFormat {
@@ -49,6 +50,7 @@ impl InitialState {
                 },
                 deduplication: DeduplicationTable::default(),
                 ended_sessions: EndedSessions::default(),
+                is_unreleased: false,
             }),
             Self::Checkpoint { replication_state } => {
                 ReplicationState::from_bytes(&replication_state)
@@ -67,6 +69,9 @@ pub(crate) struct ReplicationState {
     /// Stored from cluster version 4.
     #[serde(skip)]
     pub ended_sessions: EndedSessions,
+    /// Whether `applied_id` is a deferred command that must not be visible yet.
+    #[serde(skip)]
+    pub is_unreleased: bool,
 }
 
 impl ReplicationState {
@@ -76,15 +81,21 @@ impl ReplicationState {
             if version >= 2 {
                 Tagged(state.ended_sessions) = postcard::from_bytes(suffix)?;
             }
+            state.is_unreleased = version == 3;
             Ok(state)
         })
     }
 
     pub fn to_bytes(&self, cluster_version: ClusterVersion) -> Bytes {
-        match cluster_version < ClusterVersion::V4 || self.ended_sessions.is_empty() {
-            true => REPLICATION_STATE_FORMAT.with_version(1).encode_value(self),
-            false => REPLICATION_STATE_FORMAT.encode_value(&(self, Tagged(&self.ended_sessions))),
-        }
+        let version = if self.is_unreleased {
+            3
+        } else if cluster_version >= ClusterVersion::V4 && !self.ended_sessions.is_empty() {
+            2
+        } else {
+            return REPLICATION_STATE_FORMAT.with_version(1).encode_value(self);
+        };
+        (REPLICATION_STATE_FORMAT.with_version(version))
+            .encode_value(&(self, Tagged(&self.ended_sessions)))
     }
 }
 

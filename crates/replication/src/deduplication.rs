@@ -100,11 +100,18 @@ impl Drop for RequestLease {
     }
 }
 
-pub(crate) fn encode_command(request_id: Option<RequestId>, command: &[u8]) -> Payload {
+pub(crate) fn encode_command(
+    request_id: Option<RequestId>,
+    command: &[u8],
+    is_deferred: bool,
+) -> Payload {
     let mut buffer = [0; 2 * size_of::<RequestId>()];
     let header =
         postcard::to_slice(&request_id, &mut buffer).expect("a varint at most doubles a size");
-    Payload::from_command(header, command)
+    match is_deferred {
+        true => Payload::from_deferred_command(header, command),
+        false => Payload::from_command(header, command),
+    }
 }
 
 pub(crate) fn decode_command(encoded: &Bytes) -> (Option<RequestId>, Bytes) {

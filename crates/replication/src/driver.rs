@@ -24,6 +24,7 @@ use crate::{
     byte_budget::Reservation,
     checkpoint::{ReplicationState, encode_hard_state, read_entries},
     congestion::CongestionDetector,
+    deferred_commands::Deferral,
     disk_space::RefusedAppend,
     lag::LagMonitor,
     outbox::RaftBatch,
@@ -42,6 +43,7 @@ pub(crate) struct Driver {
     pub raft: Raft,
     pub restrictions: Restrictions,
     pub retention: Retention,
+    pub deferral: Deferral,
     /// The appended commands of this replica that are not applied yet, in log order.
     pub proposals: VecDeque<(LogId, oneshot::Sender<Outcome>)>,
     pub is_stopped: bool,
@@ -117,6 +119,7 @@ impl Driver {
                 archived_index: None,
                 unmirrored_index,
             },
+            deferral: Deferral::default(),
             proposals: VecDeque::new(),
             is_stopped: false,
             unreadable_index: None,
@@ -389,6 +392,7 @@ impl Group {
                 self.submit_write(driver, || context.wal.set_hard_state(replica_id, encoded))
             }
             Effect::WriteEntries(entries) => {
+                driver.deferral.record_written_entries(&entries);
                 let convert_entry = |Entry { id, payload }| liveshard_wal::Entry {
                     index: id.index,
                     term: id.term,

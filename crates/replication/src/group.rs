@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use liveshard_model::ReplicaId;
-use liveshard_raft::{Change, Decision, LogId, Member, Payload, Raft, Rejection};
+use liveshard_raft::{Change, Decision, Member, Rejection};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     Applied, BarrierError, GroupProgress, GroupStatus, HandoverError, OverloadCause, ProposeError,
     RequestId, ancestry::EndedSessions, context::Context, deduplication::encode_command,
-    driver::Driver,
+    driver::Driver, replication::BarrierScope,
 };
 
 /// How often a waiting operation rechecks a condition that [`GroupStatus`] does not show.
@@ -30,6 +30,14 @@ pub(crate) const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 const APPLY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CommandOptions {
+    /// The command adds stored data, so it requires a quorum with sufficient disk space.
+    pub is_growth: bool,
+    /// Reads proceed while the command is applied, which costs a second commit. Needs cluster version 5.
+    pub is_deferred: bool,
+}
 
 /// The local replica of one group. Clones share it.
 #[derive(Clone)]
@@ -43,7 +51,7 @@ pub(crate) struct SharedGroup {
     pub status: watch::Sender<GroupStatus>,
     /// The last index that the state machine has published.
     pub applied_index: AtomicU64,
-    /// Signals a new `applied_index`, or a read error.
+    /// Signals a new `applied_index`, a change of the `Deferral`, or a read error.
     pub apply_progressed: Notify,
     pub apply_work_available: Notify,
     pub checkpoint_ended: Notify,
@@ -52,12 +60,19 @@ pub(crate) struct SharedGroup {
 }
 
 impl Group {
-    pub(crate) fn new(member: Member, context: Arc<Context>, driver: Driver) -> Self {
+    /// If the state of the checkpoint `is_unreleased`, reads wait for the release of its last entry.
+    pub(crate) fn new(
+        member: Member,
+        context: Arc<Context>,
+        driver: Driver,
+        is_unreleased: bool,
+    ) -> Self {
+        let applied_index = driver.raft.get_log().get_applied_index();
         Self(Arc::new(SharedGroup {
             member,
             context,
             start_time: Instant::now(),
-            applied_index: driver.raft.get_log().get_applied_index().into(),
+            applied_index: (applied_index - u64::from(is_unreleased)).into(),
             driver: Mutex::new(driver),
             status: watch::Sender::default(),
             apply_progressed: Notify::new(),
@@ -106,37 +121,39 @@ impl Group {
         request_id: Option<RequestId>,
         command: Bytes,
     ) -> Result<Applied, ProposeError> {
-        self.propose_with(Raft::propose_command, request_id, command)
+        self.propose_with_options(request_id, command, CommandOptions::default())
             .await
     }
 
-    /// Like [`Self::propose_command`], for a command that adds stored data. It requires a quorum
-    /// with sufficient disk space.
-    pub async fn propose_growth(
+    /// Like [`Self::propose_command`].
+    pub async fn propose_with_options(
         &self,
         request_id: Option<RequestId>,
         command: Bytes,
+        options: CommandOptions,
     ) -> Result<Applied, ProposeError> {
-        self.propose_with(Raft::propose_growth, request_id, command)
-            .await
-    }
-
-    async fn propose_with(
-        &self,
-        propose: fn(&mut Raft, Payload) -> Result<LogId, Rejection>,
-        request_id: Option<RequestId>,
-        command: Bytes,
-    ) -> Result<Applied, ProposeError> {
-        let payload = encode_command(request_id, &command);
+        let payload = encode_command(request_id, &command, options.is_deferred);
         drop(command);
-        let submission = self.submit_when_ready(move |driver| {
-            let id = propose(&mut driver.raft, payload.clone())?;
+        let submit = move |driver: &mut Driver| {
+            if driver.must_delay_commands() {
+                return Ok(None);
+            }
+            let id = match options.is_growth {
+                true => driver.raft.propose_growth(payload.clone())?,
+                false => driver.raft.propose_command(payload.clone())?,
+            };
             let (sender, receiver) = oneshot::channel();
             driver.proposals.push_back((id, sender));
-            Ok(receiver)
-        });
-        let submitted = timeout(TRANSITION_TIMEOUT, submission).await;
-        let receiver = submitted.unwrap_or(Err(ProposeError::NotLeader { leader: None }))?;
+            Ok(Some(receiver))
+        };
+        let receiver = loop {
+            let submitted = timeout(TRANSITION_TIMEOUT, self.submit_when_ready(&submit)).await;
+            match submitted.unwrap_or(Err(ProposeError::NotLeader { leader: None }))? {
+                Some(receiver) => break receiver,
+                None => self.wait_while_commands_are_delayed().await,
+            }
+        };
+        drop(submit);
         receiver.await.unwrap_or(Err(ProposeError::UnknownOutcome))
     }
 
@@ -198,11 +215,15 @@ impl Group {
     pub(crate) async fn wait_until_applied(
         &self,
         index: u64,
+        scope: BarrierScope,
         mut deadline: Instant,
     ) -> Result<(), BarrierError> {
         loop {
             let apply_progressed = self.0.apply_progressed.notified();
-            if self.has_applied(index) {
+            if self.has_applied(index)
+                || scope == BarrierScope::VisibleWrites
+                    && self.0.driver.lock().can_read_before_deferral(index)
+            {
                 return Ok(());
             }
             if self.0.driver.lock().lacks_space_for(index) {

@@ -16,6 +16,7 @@ mod commit_record;
 mod congestion;
 mod context;
 mod deduplication;
+mod deferred_commands;
 mod disk_check;
 mod disk_space;
 mod driver;
@@ -45,7 +46,7 @@ pub use context::ReplicationOptions;
 pub use deduplication::{Applied, RequestId, RequestLease};
 pub use disk_check::MapEvidence;
 pub use error::{BarrierError, HandoverError, OverloadCause, ProposeError, StartError};
-pub use group::Group;
+pub use group::{CommandOptions, Group};
 pub use late_rejection::is_log_forked;
 pub use liveshard_raft::{
     Change, ChangeStep, Configuration, Decision, LogId, LogSummary, Member, Origin, Stage,

@@ -63,6 +63,12 @@ struct RunningGroup {
     apply_task: Shared<Task<()>>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum BarrierScope {
+    CommittedEntries,
+    VisibleWrites,
+}
+
 impl Replication {
     /// Registers the peer handlers and keeps the file `wal-stamps`. `transport` needs its identity
     /// only from the first group or request id on, and should know its peers by then.
@@ -140,7 +146,7 @@ impl Replication {
         let mut driver = Driver::new(raft, restrictions, &stored.state, stored.checkpoint_index);
         (driver.retention).set_archived_index(state_machine.get_archived_index());
         driver.is_growth = state_machine.get_growth_predicate();
-        let group = Group::new(member, context.clone(), driver);
+        let group = Group::new(member, context.clone(), driver, stored.state.is_unreleased);
         let is_metadata =
             (self.0.map_evidence.get()).is_some_and(|map| map.is_metadata_replica(member));
         let applier = Applier::new(
@@ -231,12 +237,32 @@ impl Replication {
             .purge_prefix(replica_id, progress.applied_index);
     }
 
-    /// Waits until each of `groups` has published every write acknowledged before this call, and
+    /// Waits until each of `groups` has published every entry committed before this call, and
     /// returns the outcomes in the same order. Waits through a failover; fails at once for a group
     /// without a reachable quorum. All concurrent calls share one message per peer.
     pub async fn wait_for_read_barrier(
         &self,
         groups: &[&Group],
+        deadline: Instant,
+    ) -> Vec<Result<(), BarrierError>> {
+        self.wait_for_barrier(groups, BarrierScope::CommittedEntries, deadline)
+            .await
+    }
+
+    /// Like [`Self::wait_for_read_barrier`], but omits a deferred command that no client can have seen.
+    pub async fn wait_for_visible_writes(
+        &self,
+        groups: &[&Group],
+        deadline: Instant,
+    ) -> Vec<Result<(), BarrierError>> {
+        self.wait_for_barrier(groups, BarrierScope::VisibleWrites, deadline)
+            .await
+    }
+
+    async fn wait_for_barrier(
+        &self,
+        groups: &[&Group],
+        scope: BarrierScope,
         deadline: Instant,
     ) -> Vec<Result<(), BarrierError>> {
         let replica_ids = groups
@@ -253,7 +279,7 @@ impl Replication {
         for (group, read_index) in groups.iter().zip(read_indexes) {
             outcomes.push(match read_index {
                 Ok(index) if !group.has_applied(index) => {
-                    group.wait_until_applied(index, deadline).await
+                    group.wait_until_applied(index, scope, deadline).await
                 }
                 outcome => outcome.map(drop),
             });

@@ -28,6 +28,12 @@ pub trait StateMachine: Send + 'static {
         false
     }
 
+    /// Precedes a deferred command. From its return until `publish_state`, readers must see exactly
+    /// the earlier commands.
+    async fn defer_publication(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Makes all applied commands visible to readers. Called after each batch, before its
     /// proposals and read barriers complete.
     fn publish_state(&mut self);

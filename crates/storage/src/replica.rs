@@ -51,13 +51,14 @@ impl Replica {
         &self.context.options
     }
 
-    /// Runs `update` and publishes the resulting view, unless it has a part of a write.
+    /// Runs `update` and publishes the resulting view, unless it has a partial or deferred write.
     pub fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let output = update(&mut state);
         state.update_memory_usage();
-        let previous_view =
-            (!state.has_partial_write).then(|| self.published_view.swap(state.view.clone()));
+        let previous_view = state
+            .can_publish_view()
+            .then(|| self.published_view.swap(state.view.clone()));
         drop(state);
         drop(previous_view);
         self.work_signal.notify_one();

@@ -26,6 +26,8 @@ pub(crate) struct State {
     pub view: Arc<View>,
     /// Whether `view` has only a part of a write, and so must not be published or checkpointed.
     pub has_partial_write: bool,
+    /// Whether the published view must not change before `ReplicaStore::publish_view`.
+    pub is_publication_deferred: bool,
     /// The estimated cost of that write's index updates so far.
     pub entry_indexing_cost_ns: usize,
     /// The changes that the field indexes of `view` lack. Empty outside `apply_mutations`.
@@ -69,6 +71,7 @@ impl State {
             checkpoints: CheckpointQueue::new(&context),
             memtable_usage: MemtableUsage::new(context.memtable_budget.clone()),
             has_partial_write: false,
+            is_publication_deferred: false,
             entry_indexing_cost_ns: 0,
             field_updates: Vec::new(),
             payload_changes: None,
@@ -217,6 +220,10 @@ impl State {
             std::mem::swap(index, &mut updated.expect("no index has been added").1);
         }
         self.context.runtime.get_reclaimer().enqueue_drop(indexes);
+    }
+
+    pub fn can_publish_view(&self) -> bool {
+        !self.has_partial_write && !self.is_publication_deferred
     }
 
     pub fn update_memory_usage(&mut self) {

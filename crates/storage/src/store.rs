@@ -84,7 +84,12 @@ impl ReplicaStore {
 
     /// Makes all applied writes visible to `load_view`. They may become visible earlier.
     pub fn publish_view(&self) {
-        self.replica.update_state(|_| ());
+        (self.replica).update_state(|state| state.is_publication_deferred = false);
+    }
+
+    /// Keeps later writes invisible until `publish_view`.
+    pub fn defer_publication(&self) {
+        self.replica.state.lock().is_publication_deferred = true;
     }
 
     pub fn get_runtime(&self) -> &Runtime {

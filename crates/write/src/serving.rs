@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
-use liveshard_model::{GlobalShardId, NodeId};
+use liveshard_model::{ClusterVersion, GlobalShardId, NodeId, SpaceLevel};
 use liveshard_replica::{ShardCommand, ShardReplica, WriteCost, is_schema_outdated};
-use liveshard_replication::{OverloadCause, ProposeError};
+use liveshard_replication::{CommandOptions, OverloadCause, ProposeError};
 use liveshard_routing::{get_local_replica, may_be_replaced};
 use liveshard_runtime::{MemoryCharge, RequestScope, Runtime, Stage};
 use liveshard_storage::StorageContext;
@@ -123,12 +123,15 @@ pub(crate) async fn propose_locally(
     if let Some(memory) = memory {
         memory.set_byte_count(COPIES_PER_LOGGED_COMMAND * cost.command_bytes);
     }
+    let options = CommandOptions {
+        is_growth: proposal.is_growth,
+        // A full WAL might not take the second entry that a deferred command needs.
+        is_deferred: cost.is_long_write()
+            && server.runtime.get_cluster_version() >= ClusterVersion::V5
+            && server.storage.get_space_level() == SpaceLevel::Sufficient,
+    };
     let output = replica
-        .propose_command(
-            proposal.request_id,
-            proposal.command.clone(),
-            proposal.is_growth,
-        )
+        .propose_command(proposal.request_id, proposal.command.clone(), options)
         .await?;
     if let Some((slot, _memtable_admission)) = admission {
         slot.complete_write();

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use liveshard_fault_tests::{Host, TestCluster, create_collection_request, create_point};
 use liveshard_model::*;
-use liveshard_simulator::{DiskOperation, Simulation, run_simulation};
+use liveshard_simulator::{DiskOperation, Simulation, run_simulation, wait_until};
 use serde_json::json;
 use tokio::time::{Duration, Instant, sleep};
 
@@ -172,6 +172,13 @@ async fn count_points(host: &Host, filter: Filter) -> Result<u64> {
         .await
 }
 
+async fn delay_apply_steps(host: &Host, delay: Duration) {
+    loop {
+        let _failpoint = (host.machine.get_failpoints()).hold_failpoint("storage.apply_step");
+        sleep(delay).await;
+    }
+}
+
 /// Deletes `deleted_count` points while every replica delays each step of that write. Returns its
 /// result, and that of a concurrent count through each of `hosts`.
 async fn count_during_slow_deletion(
@@ -182,12 +189,8 @@ async fn count_during_slow_deletion(
         selector: PointSelector::Ids((0..deleted_count).map(PointId::Integer).collect()),
         change: PointChange::Delete,
     };
-    let delay_steps = join_all(hosts.iter().map(async |host| {
-        loop {
-            let _failpoint = (host.machine.get_failpoints()).hold_failpoint("storage.apply_step");
-            sleep(Duration::from_millis(500)).await;
-        }
-    }));
+    let delay_steps =
+        join_all((hosts.iter()).map(|host| delay_apply_steps(host, Duration::from_millis(500))));
     let reads = join_all(hosts.iter().map(async |host| {
         sleep(Duration::from_secs(1)).await;
         count_points(host, Filter::default()).await
@@ -213,9 +216,7 @@ fn reads_outlast_a_long_write_on_all_replicas() {
     }
 }
 
-/// A read waits for the whole entry. See `journal/bugs/search/reads-behind-a-long-write.md`.
 #[test]
-#[should_panic(expected = "a count failed behind the write: Unavailable")]
 fn reads_succeed_during_a_write_that_exceeds_their_timeout() {
     run_simulation(1, async |simulation| {
         let hosts = start_cluster(&simulation, 3).await.list_hosts();
@@ -224,6 +225,135 @@ fn reads_succeed_during_a_write_that_exceeds_their_timeout() {
             let count = count.expect("a count failed behind the write");
             assert!([0, POINT_COUNT].contains(&count), "counted {count} points");
         }
+    });
+}
+
+/// Counts through random hosts until the deletion of all points has been visible for a while. No
+/// count may show an older state than an earlier one. Returns the longest latency of a count.
+async fn count_until_deleted(cluster: &TestCluster) -> Duration {
+    let (mut max_latency, mut empty_count) = (Duration::ZERO, 0);
+    while empty_count < 50 {
+        let start_time = Instant::now();
+        let result = count_points(&cluster.choose_host(), Filter::default()).await;
+        max_latency = max_latency.max(start_time.elapsed());
+        match result {
+            Ok(0) => empty_count += 1,
+            Ok(count) => assert_eq!((count, empty_count), (POINT_COUNT, 0)),
+            Err(_) => {}
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    max_latency
+}
+
+#[test]
+fn long_write_becomes_visible_on_all_replicas_at_one_instant() {
+    // A slow leader hands over to a follower that has finished.
+    for step_delays_ms in [[20, 10, 30], [20, 20, 20], [500, 20, 20]] {
+        run_simulation(1, async |simulation| {
+            let cluster = start_cluster(&simulation, 3).await;
+            let hosts = cluster.list_first_shard_hosts(NAME);
+            let delay_steps =
+                join_all((hosts.iter().zip(step_delays_ms)).map(|(host, delay_ms)| {
+                    delay_apply_steps(host, Duration::from_millis(delay_ms))
+                }));
+            let delete_points = async |keys| {
+                let result = write_points(&hosts[1], create_change(keys, PointChange::Delete));
+                result.await.unwrap();
+            };
+            // Its entry would make the reads wait.
+            let send_later_write = async {
+                sleep(Duration::from_secs(1)).await;
+                delete_points(0..1).await;
+                assert_eq!(count_points(&hosts[1], Filter::default()).await, Ok(0));
+            };
+            let start_time = Instant::now();
+            let counts = async {
+                let max_latency = count_until_deleted(&cluster).await;
+                assert!(max_latency < Duration::from_secs(2), "{max_latency:?}");
+                let duration = start_time.elapsed();
+                // The fastest replica needs over 3 s, and the slowest up to 156 s.
+                assert!((3..30).contains(&duration.as_secs()), "{duration:?}");
+            };
+            tokio::select! {
+                biased;
+                _ = delay_steps => unreachable!(),
+                _ = join3(delete_points(0..POINT_COUNT), send_later_write, counts) => {}
+            }
+        });
+    }
+}
+
+#[test]
+fn long_write_stays_atomic_through_the_restart_of_a_replica() {
+    for seed in 0..6 {
+        run_simulation(seed, async |simulation| {
+            let cluster = start_cluster(&simulation, 3).await;
+            let hosts = cluster.list_first_shard_hosts(NAME);
+            let generate_delay =
+                |range_ms| Duration::from_millis(simulation.generate_in_range(range_ms));
+            let delay_steps =
+                join_all((hosts.iter()).map(|host| delay_apply_steps(host, generate_delay(2..10))));
+            let restart_host = async {
+                let host = &hosts[seed as usize % 2];
+                sleep(generate_delay(1..2_000)).await;
+                host.machine.kill_process();
+                sleep(generate_delay(1..2_000)).await;
+                host.restart_process();
+            };
+            let deletion = async {
+                let request = create_change(0..POINT_COUNT, PointChange::Delete);
+                write_points(&hosts[2], request).await.unwrap();
+                assert_eq!(count_points(&hosts[2], Filter::default()).await, Ok(0));
+            };
+            tokio::select! {
+                biased;
+                _ = delay_steps => unreachable!(),
+                _ = join3(deletion, restart_host, count_until_deleted(&cluster)) => {}
+            }
+            cluster.wait_for_convergence().await;
+        });
+    }
+}
+
+/// The voter that completes the quorum for the release of a long write may need a checkpoint first.
+#[test]
+fn checkpoint_of_an_unreleased_write_is_taken_and_stays_invisible() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let key = cluster.get_collection(NAME).shards[0].key;
+        let get_group = || hosts[0].find_replica(key).unwrap().get_group().clone();
+        let step = (hosts[0].machine.get_failpoints()).hold_failpoint("storage.apply_step");
+        let interrupt_release = async {
+            step.wait_for_hits(1).await;
+            let index = get_group().get_progress().commit_index;
+            for host in &hosts[1..] {
+                host.machine.kill_process();
+            }
+            drop(step);
+            let is_applied = || get_group().get_progress().applied_index == index;
+            wait_until(Duration::from_secs(10), is_applied).await;
+            assert_eq!(get_group().create_checkpoint().await, Some(index));
+            hosts[0].machine.kill_process();
+            hosts[0].restart_process();
+            wait_until(Duration::from_secs(10), || {
+                hosts[0].find_replica(key).is_some()
+            })
+            .await;
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(get_group().get_applied_index(), index - 1);
+            for host in &hosts[1..] {
+                host.restart_process();
+            }
+        };
+        let deletion = write_points(
+            &hosts[0],
+            create_change(0..POINT_COUNT, PointChange::Delete),
+        );
+        join(deletion, interrupt_release).await.0.unwrap_err();
+        cluster.wait_for_convergence().await;
+        assert_eq!(count_points(&hosts[0], Filter::default()).await, Ok(0));
     });
 }
 

@@ -33,6 +33,12 @@ impl Raft {
         Ok(self.append_entry(payload))
     }
 
+    /// Appends the entry that makes a deferred command visible. It is small, so a full log accepts it too.
+    pub fn propose_release(&mut self) -> Result<LogId, Rejection> {
+        self.check_leadership()?;
+        Ok(self.append_entry(Payload::create_release()))
+    }
+
     /// Completes an [`Effect::LoadEntries`]. `entries` may be empty or outdated.
     pub fn send_loaded_entries(&mut self, to: Member, entries: Vec<Entry>) {
         let mut all_progress = self
