@@ -14,7 +14,7 @@ use crate::{
     ProposalServer,
     overload_notices::OverloadNotice,
     proposal_server::ProposalFailure,
-    shard_queue::{ShardQueue, WindowSlot},
+    shard_queue::{ShardQueues, WindowSlot},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -48,17 +48,17 @@ pub(crate) async fn wait_for_write_limit(
     }
 }
 
-/// Passes a growing write from `coordinator_id` through the `queue` of `replica`.
+/// Passes a growing write from `coordinator_id` through the `queues` of `replica`.
 /// The caller holds the result until the command is applied.
 pub(crate) async fn wait_for_admission<'a>(
     server: &ProposalServer,
     replica: &ShardReplica,
-    queue: &'a ShardQueue,
+    queues: &'a ShardQueues,
     coordinator_id: NodeId,
     cost: WriteCost,
 ) -> Result<(WindowSlot<'a>, Option<WriteAdmission>), ProposeError> {
-    let entry = queue.enqueue_write();
-    if let Some(refusal_duration) = queue.estimate_excess_wait() {
+    let entry = queues.growth.enqueue_write();
+    if let Some(refusal_duration) = queues.growth.estimate_excess_wait() {
         let notice = OverloadNotice {
             global_shard_id: replica.get_key(),
             refusal_duration,
@@ -69,10 +69,15 @@ pub(crate) async fn wait_for_admission<'a>(
             server.transport.send_message(coordinator_id, &notice);
         }
     }
-    let memtable_admission = wait_for_memtables(server, replica, cost.get_stored_bytes());
+    let duration = cost.estimate_duration();
+    let rate_limit = queues.wait_for_rate_limit(duration);
+    let memtable_admission = async {
+        rate_limit.await;
+        wait_for_memtables(server, replica, cost).await
+    };
     tokio::select! {
         biased;
-        admission = entry.wait_for_slot(cost.estimate_duration(), memtable_admission) => Ok(admission),
+        admission = entry.wait_for_slot(duration, memtable_admission) => Ok(admission),
         error = wait_for_leadership_loss(replica) => Err(error),
         () = sleep(ADMISSION_TIMEOUT) => Err(ProposeError::Overloaded(OverloadCause::QueueTimeout {
             timeout: ADMISSION_TIMEOUT,
@@ -80,13 +85,14 @@ pub(crate) async fn wait_for_admission<'a>(
     }
 }
 
-/// A deletion waits only for the window of `queue`, and is never refused here.
+/// A deletion waits for no flush, and is never refused here.
 pub(crate) async fn wait_for_deletion_slot<'a>(
     replica: &ShardReplica,
-    queue: &'a ShardQueue,
+    queues: &'a ShardQueues,
     cost: WriteCost,
 ) -> Result<WindowSlot<'a>, ProposeError> {
-    let admission = (queue.enqueue_write()).wait_for_slot(cost.estimate_duration(), async {});
+    let (entry, duration) = (queues.deletions.enqueue_write(), cost.estimate_duration());
+    let admission = entry.wait_for_slot(duration, queues.wait_for_rate_limit(duration));
     tokio::select! {
         biased;
         (slot, ()) = admission => Ok(slot),
@@ -107,7 +113,7 @@ async fn wait_for_leadership_loss(replica: &ShardReplica) -> ProposeError {
 async fn wait_for_memtables(
     server: &ProposalServer,
     replica: &ShardReplica,
-    byte_count: u64,
+    cost: WriteCost,
 ) -> Option<WriteAdmission> {
     let (group, mut lag_start_time) = (replica.get_group(), None);
     loop {
@@ -115,6 +121,9 @@ async fn wait_for_memtables(
         let is_lagging =
             |node_id| (server.peer_pressures).has_flush_backlog(node_id, replica.get_key());
         if configuration.is_quorum(|voter| !is_lagging(voter.node_id)) {
+            // No log slows down the rewrites that the leaders on other nodes admit into the same room.
+            let voter_count = configuration.list_voters().count() as u64;
+            let byte_count = cost.command_bytes + voter_count * cost.rewritten_bytes;
             let admission = replica.get_store().try_admit_write(byte_count);
             if admission.is_some() || server.storage.get_space_level() >= SpaceLevel::Low {
                 return admission;

@@ -1,5 +1,7 @@
 //! Writes that take effect exactly once, across retries and failovers (G1).
 
+mod catch_up_pacing;
+mod catch_up_reports;
 mod coordinator;
 mod filtered;
 mod leader_admission;
@@ -8,6 +10,7 @@ mod map_fences;
 mod memory_admission;
 mod migration_lock;
 mod overload_notices;
+mod pacer;
 mod planning;
 mod pressure_reports;
 mod proposal;

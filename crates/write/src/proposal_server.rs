@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    overload_notices::OverloadedShards, pressure_reports::PeerPressures, shard_queue::ShardQueues,
+    catch_up_reports::CatchUpReports, overload_notices::OverloadedShards,
+    pressure_reports::PeerPressures, shard_queue::ShardQueues,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -111,5 +112,6 @@ pub struct ProposalServer {
     pub(crate) reconciler: Reconciler,
     pub(crate) queues: Mutex<BTreeMap<GlobalShardId, Arc<ShardQueues>>>,
     pub(crate) peer_pressures: PeerPressures,
+    pub(crate) catch_up_reports: CatchUpReports,
     pub(crate) overloaded_shards: OverloadedShards,
 }

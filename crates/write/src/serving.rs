@@ -15,6 +15,8 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 
 use crate::{
+    catch_up_pacing::pace_writes,
+    catch_up_reports::CatchUpReports,
     leader_admission::{wait_for_admission, wait_for_deletion_slot, wait_for_write_limit},
     memory_admission::{charge_proposal, check_point_memory},
     overload_notices::OverloadedShards,
@@ -44,6 +46,7 @@ impl ProposalServer {
             reconciler,
             queues: Mutex::default(),
             peer_pressures: PeerPressures::default(),
+            catch_up_reports: CatchUpReports::default(),
             overloaded_shards: OverloadedShards::default(),
         });
         let receiver = server.clone();
@@ -65,12 +68,17 @@ impl ProposalServer {
         transport.register_message_handler(move |_, notice| {
             receiver.overloaded_shards.record_notice(notice);
         });
+        let receiver = server.clone();
+        transport.register_message_handler(move |node_id, report| {
+            receiver.catch_up_reports.record_report(node_id, report);
+        });
+        runtime.spawn_task(pace_writes(server.clone())).detach();
         let reports = send_pressure_reports(server.clone());
         runtime.spawn_task(reports).detach();
         server
     }
 
-    fn get_queues(&self, global_shard_id: GlobalShardId) -> Arc<ShardQueues> {
+    pub(crate) fn get_queues(&self, global_shard_id: GlobalShardId) -> Arc<ShardQueues> {
         let mut queues = self.queues.lock();
         if !queues.contains_key(&global_shard_id) {
             let table = self.reconciler.load_table();
@@ -94,12 +102,11 @@ pub(crate) async fn propose_locally(
     let queues = server.get_queues(proposal.global_shard_id);
     let admission = if proposal.is_growth {
         wait_for_write_limit(server, &replica, cost.get_stored_bytes() as usize).await?;
-        let admission =
-            wait_for_admission(server, &replica, &queues.growth, coordinator_id, cost).await?;
+        let admission = wait_for_admission(server, &replica, &queues, coordinator_id, cost).await?;
         check_point_memory(server, &replica, &proposal.command).await?;
         Some(admission)
     } else if cost.apply_ns > 0 {
-        let slot = wait_for_deletion_slot(&replica, &queues.deletions, cost).await?;
+        let slot = wait_for_deletion_slot(&replica, &queues, cost).await?;
         Some((slot, None))
     } else {
         None

@@ -3,8 +3,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use liveshard_runtime::RateLimiter;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
 
 /// The window stops growing once writes take this much longer than `State::base_latency`.
 const TARGET_DELAY: Duration = Duration::from_millis(200);
@@ -27,12 +31,45 @@ const TARGET_WAIT: Duration = Duration::from_secs(1);
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(10);
 /// So few writes are never an overload, so the workers of a bulk load only slow down.
 const MIN_QUEUE_CAPACITY: usize = 16;
+/// The rate limit alone must not make a queued write time out.
+const MAX_PACING_DELAY: Duration = Duration::from_secs(10);
 
 /// Deletions free the space and the memory that other writes may wait for, so they have their own queue.
 #[derive(Default)]
 pub(crate) struct ShardQueues {
     pub growth: ShardQueue,
     pub deletions: ShardQueue,
+    /// Counts each nanosecond of cost as a byte.
+    rate_limiter: RateLimiter,
+    admitted_cost: Mutex<Duration>,
+}
+
+impl ShardQueues {
+    /// `limit` is the cost that both queues admit per second, in seconds.
+    pub fn set_cost_rate_limit(&self, limit: Option<f64>) {
+        self.rate_limiter.reset_rate(limit.map(|limit| limit * 1e9));
+    }
+
+    /// The wait ends at most `MAX_PACING_DELAY` after this call.
+    pub fn wait_for_rate_limit(&self, write_cost: Duration) -> impl Future<Output = ()> {
+        let deadline = Instant::now() + MAX_PACING_DELAY;
+        async move {
+            let cost_ns = write_cost.as_nanos() as usize;
+            let _ = timeout_at(deadline, self.rate_limiter.acquire_bytes(cost_ns)).await;
+            *self.admitted_cost.lock() += write_cost;
+        }
+    }
+
+    /// Returns the cost of the writes that have passed `wait_for_rate_limit` since the previous call.
+    pub fn take_admitted_cost(&self) -> Duration {
+        std::mem::take(&mut self.admitted_cost.lock())
+    }
+
+    pub fn has_queued_write(&self) -> bool {
+        [&self.growth, &self.deletions]
+            .iter()
+            .any(|queue| queue.state.lock().queued_count > 0)
+    }
 }
 
 /// Passes writes to the log of one shard in the order of their arrival, within a window that bounds
@@ -97,13 +134,15 @@ impl ShardQueue {
         QueueEntry(self)
     }
 
+    pub fn has_recent_overload(&self) -> bool {
+        self.state.lock().has_recent_overload()
+    }
+
     /// Returns by how much the expected wait of the last write exceeds `TARGET_WAIT`, up to
     /// `BURST_DURATION`. Returns `None` unless the queue is overloaded.
     pub fn estimate_excess_wait(&self) -> Option<Duration> {
         let mut state = self.state.lock();
-        if state.last_empty_time.elapsed() < BURST_DURATION
-            && (state.last_overload_time).is_none_or(|time| time.elapsed() > OBSERVATION_PERIOD)
-        {
+        if state.last_empty_time.elapsed() < BURST_DURATION && !state.has_recent_overload() {
             return None;
         }
         let capacity = MIN_QUEUE_CAPACITY
@@ -118,6 +157,10 @@ impl ShardQueue {
 }
 
 impl State {
+    fn has_recent_overload(&self) -> bool {
+        (self.last_overload_time).is_some_and(|time| time.elapsed() <= OBSERVATION_PERIOD)
+    }
+
     fn remove_old_dequeue_times(&mut self) {
         let times = &mut self.dequeue_times;
         times.drain(..times.partition_point(|time| time.elapsed() > OBSERVATION_PERIOD));

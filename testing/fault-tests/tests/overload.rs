@@ -228,9 +228,7 @@ fn failover_and_rebuild_below_the_capacity_refuse_no_write() {
     });
 }
 
-/// A known issue; see `journal/not-shipped/catch-up-pacing.md`.
 #[test]
-#[should_panic(expected = "is false after 100s")]
 fn restarted_node_becomes_ready_during_a_flood() {
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, 1).await;
@@ -278,6 +276,41 @@ fn lagging_flushes_delay_writes_only_if_no_quorum_is_without_them() {
         drop(released_failpoint);
         sleep(Duration::from_secs(10)).await;
         assert_successes(&send_load(&cluster, 10.0, 30, send_write).await);
+    });
+}
+
+/// An update is small in the log, so all leaders can fill the memtables before any of them has applied one.
+#[test]
+fn concurrent_payload_updates_of_all_shards_stall_no_replica() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let hosts = cluster.list_hosts();
+        for host in &hosts {
+            host.machine.get_disk().set_bandwidth(None);
+        }
+        let object = JsonObject::from_iter([("text".into(), "x".repeat(PAYLOAD_BYTES).into())]);
+        let points = (0..100).map(|key| Point {
+            payload: Payload::from_object(&object),
+            ..create_point(key, 0)
+        });
+        let write_points = async |request| {
+            (hosts[0].run_request(async |node| node.write_points(NAME, request).await)).await
+        };
+        (write_points(WriteRequest::Upsert(points.collect())).await).unwrap();
+        let payload = Payload::from_object(&JsonObject::from_iter([("price".into(), 1.into())]));
+        let update = WriteRequest::Change {
+            selector: PointSelector::Ids((0..100).map(PointId::Integer).collect()),
+            change: PointChange::UpdatePayload(PayloadUpdate::Merge { payload, key: None }),
+        };
+        let send_updates = || join_all((0..150).map(|_| write_points(update.clone())));
+        // These widen the windows.
+        send_updates().await;
+        sleep(Duration::from_secs(30)).await;
+        let _failpoints = Vec::from_iter(
+            (hosts.iter())
+                .map(|host| (host.machine.get_failpoints()).hold_failpoint("storage.flush")),
+        );
+        join(send_updates(), assert_fast_reads(&cluster, 5)).await;
     });
 }
 
