@@ -1,12 +1,13 @@
 //! The limits on the time and the memory that request bodies take.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, task::Poll, time::Duration};
 
 use axum::{
     body::{Body, BodyDataStream, Bytes},
     extract::Request,
+    http::Version,
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, poll, stream};
 use liveshard_runtime::{RequestScope, request_scope::announce_cost};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -35,6 +36,7 @@ pub(super) enum BodyKind {
 pub(super) struct BodyMeter {
     server: Arc<Server>,
     kind: BodyKind,
+    is_http2: bool,
     byte_cost_ns: f64,
     start_time: Instant,
     state: Mutex<State>,
@@ -43,6 +45,8 @@ pub(super) struct BodyMeter {
 #[derive(Default)]
 struct State {
     byte_count: usize,
+    /// It does not count toward `body_timeout`.
+    memory_wait_duration: Duration,
     refusal: Option<(Refusal, Body)>,
 }
 
@@ -53,10 +57,12 @@ impl BodyMeter {
             Some(encoding) if encoding != "identity" => COMPRESSED_BYTE_COST_NS,
             _ => BYTE_COST_NS,
         };
+        let is_http2 = request.version() == Version::HTTP_2;
         let body = request.body_mut();
         let meter = Arc::new(Self {
             server,
             kind,
+            is_http2,
             byte_cost_ns,
             start_time: Instant::now(),
             state: Mutex::default(),
@@ -83,11 +89,12 @@ impl BodyMeter {
         let body_timeout = self.server.options.body_timeout;
         let remaining_time = match self.kind {
             BodyKind::Streamed => body_timeout,
-            _ => body_timeout.saturating_sub(self.start_time.elapsed()),
+            _ => (body_timeout + self.state.lock().memory_wait_duration)
+                .saturating_sub(self.start_time.elapsed()),
         };
         let (refusal, rest) = match timeout(remaining_time, chunks.next()).await {
             Err(_) => (Refusal::BodyTimeout(body_timeout), Body::empty()),
-            Ok(Some(Ok(chunk))) => match self.reserve_bytes(chunk.len()) {
+            Ok(Some(Ok(chunk))) => match self.reserve_bytes(chunk.len()).await {
                 Ok(()) => {
                     let byte_count = self.state.lock().byte_count;
                     announce_cost(byte_count as f64 * self.byte_cost_ns).await;
@@ -104,7 +111,29 @@ impl BodyMeter {
         Some(Err(axum::Error::new(refusal)))
     }
 
-    fn reserve_bytes(&self, byte_count: usize) -> Result<(), Refusal> {
+    /// A body that does not fit beside the small requests joins the large ones. While it waits for
+    /// their memory, flow control holds its client back.
+    async fn reserve_bytes(&self, byte_count: usize) -> Result<(), Refusal> {
+        self.count_bytes(byte_count)?;
+        let Some(scope) = RequestScope::find_current() else {
+            return Ok(());
+        };
+        if !scope.is_large() && scope.charge_memory(byte_count).is_ok() {
+            return Ok(());
+        }
+        let mut reservation = Box::pin(scope.reserve_large_memory(byte_count));
+        if let Poll::Ready(result) = poll!(&mut reservation) {
+            return Ok(result?);
+        }
+        let permit = (self.is_http2).then(|| self.server.waiting_stream_permits.try_acquire());
+        let _permit = (permit.transpose()).map_err(|_| Refusal::WaitingStreams)?;
+        let start_time = Instant::now();
+        reservation.await?;
+        self.state.lock().memory_wait_duration += start_time.elapsed();
+        Ok(())
+    }
+
+    fn count_bytes(&self, byte_count: usize) -> Result<(), Refusal> {
         let mut state = self.state.lock();
         match self.kind {
             BodyKind::Buffered => u32::try_from(byte_count)
@@ -120,7 +149,7 @@ impl BodyMeter {
             _ => {}
         }
         state.byte_count += byte_count;
-        RequestScope::find_current().map_or(Ok(()), |scope| Ok(scope.charge_memory(byte_count)?))
+        Ok(())
     }
 }
 

@@ -61,6 +61,10 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 const MAX_BURST_STREAM_COUNT: u32 = 4 * MAX_STREAMS_PER_CONNECTION;
 /// `h2` counts each small unread message as 256 bytes, and closes the connection at half its window.
 const CONNECTION_WINDOW_BYTES: u32 = 2 * 256 * MAX_BURST_STREAM_COUNT;
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// The bodies that wait for memory must leave a part of their connection's window to the other streams.
+pub(super) const MAX_WAITING_STREAM_COUNT: usize =
+    (CONNECTION_WINDOW_BYTES / STREAM_WINDOW_BYTES * 3 / 4) as usize;
 
 /// Returns when `shutdown` is cancelled and the requests in flight have finished.
 pub(crate) async fn serve_connections(
@@ -239,6 +243,7 @@ async fn serve_connection(connection: Connection, router: Router) {
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
         .max_pending_accept_reset_streams(MAX_BURST_STREAM_COUNT as usize)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
         // This would count the late frames of expired calls over the connection's lifetime.
         .max_local_error_reset_streams(None);
     let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));

@@ -96,6 +96,8 @@ pub(super) enum Refusal {
     ContentEncoding,
     #[error(transparent)]
     MemoryBudget(#[from] Error),
+    #[error("the peer's memory budget is full, and the bodies of {count} HTTP/2 requests already wait for it", count = super::connections::MAX_WAITING_STREAM_COUNT)]
+    WaitingStreams,
     #[error("invalid `timeout`: expected a whole number of seconds that is 1 or larger")]
     InvalidTimeout,
     #[error("invalid grpc-timeout header: expected up to 8 digits and a unit")]
@@ -250,11 +252,15 @@ impl Protocol {
             Refusal::Forbidden(_) | Refusal::CrossOrigin | Refusal::UnknownHost => {
                 (StatusCode::FORBIDDEN, Code::PermissionDenied)
             }
+            Refusal::MemoryBudget(Error::OutOfRange(_)) => {
+                (StatusCode::UNPROCESSABLE_ENTITY, Code::InvalidArgument)
+            }
             Refusal::Connections(_)
             | Refusal::ConnectionMemory(_)
             | Refusal::ExhaustedMemory(_)
             | Refusal::AnonymousRequests
             | Refusal::InflightBytes(_)
+            | Refusal::WaitingStreams
             | Refusal::MemoryBudget(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Refusal::PublicBodyBytes(_) | Refusal::InvalidTimeout | Refusal::InvalidGrpcTimeout => {
                 (StatusCode::BAD_REQUEST, Code::InvalidArgument)

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{BoxFuture, select};
+use futures::future::{BoxFuture, join, join_all, select};
 use liveshard_api::ServerOptions;
 use liveshard_runtime::{
     Executor, Failpoints, MemoryConsumer, MemorySample, Platform, Pool, Runtime, TaskHandle,
@@ -213,4 +213,32 @@ async fn exhausted_node_admits_only_deletions_probes_and_one_read() {
 
     set_exhausted(&harness, &platform, false).await;
     harness.fetch_result(UPSERT.0, UPSERT.1).await;
+}
+
+#[tokio::test]
+async fn bodies_that_exceed_the_pool_of_small_requests_wait_for_memory() {
+    const BODY_BYTES: usize = 2 << 20;
+    let (harness, _platform) = start_server().await;
+    let send_request = async |is_grpc| {
+        if is_grpc {
+            let filter =
+                proto::Filter::must([proto::Condition::matches_text("k", "x".repeat(BODY_BYTES))]);
+            let count = proto::CountPointsBuilder::new("c").filter(filter).build();
+            harness.points.clone().count(count).await.unwrap();
+        } else {
+            let body = "{}".to_owned() + &" ".repeat(BODY_BYTES);
+            harness.fetch_result("POST C/points/count", body).await;
+        }
+    };
+    for is_grpc in [false, true] {
+        let failpoint_guard = harness.service.failpoint.write().await;
+        let release_requests = async {
+            while !harness.runtime.has_memory_waiters() {
+                sleep(POLL_INTERVAL).await;
+            }
+            drop(failpoint_guard);
+        };
+        let requests = join_all((0..16).map(|_| send_request(is_grpc)));
+        join(requests, release_requests).await;
+    }
 }
