@@ -17,5 +17,5 @@ to ask all replicas, and a failed one would block it.
 
 **Cost.** If the apply loops of all replicas hang, reads fail after about 40 s instead of 10 s.
 
-**Limit.** The reads still wait for the whole entry, and the coordinator ends a read after 60 s.
-`reads_succeed_during_a_write_that_exceeds_their_timeout` is expected to fail.
+**Second fix.** The reads still waited for the whole entry, and the coordinator ends a read after 60 s. From cluster version 5, they
+[pass a long write](../../decisions/deferred-commands.md), which no replica shows before a later entry has committed.

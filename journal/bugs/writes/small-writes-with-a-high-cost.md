@@ -12,8 +12,11 @@ conditional writes with a large filter, and upserts of indexed text behind a win
 **Fix.** `WriteCost` estimates the time of a command from its stored bytes, its points, the postings that it adds and removes, and the passes of its filter. The window counts that time.
 Deletions have a second queue with the same rules. It waits for no flush, has no timeout of its own, and causes no refusal.
 
+The price updates then still failed 15% of the searches in one of two runs. Each leader filled the free memtables with its own shard's updates, which no log slows down, before the others' arrived.
+All replicas then stalled. The memtable admission now counts rewritten bytes once per voter, as that of disk space does.
+
 **Rejected.** One queue for both. Deletions would have to overtake the upserts that wait for a flush, and each entry of a deletion by filter would wait for a whole bulk load's queue.
 
 **Cost.** With a text index, a leader decodes each upsert once more. Reads can wait for two large writes of each queue.
 
-**Tests.** `log_holds_two_unapplied_writes_that_are_small_and_expensive` has seven kinds of write. `deletion_passes_the_upserts_that_wait_for_a_flush` guards the second queue, and passed before.
+**Tests.** `log_holds_two_unapplied_writes_that_are_small_and_expensive` has seven kinds of write, and `concurrent_payload_updates_of_all_shards_stall_no_replica` the memtables. `deletion_passes_the_upserts_that_wait_for_a_flush` guards the second queue, and passed before.
