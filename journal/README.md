@@ -627,7 +627,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 ## not-shipped
 
-- [Pacing a write flood for a restarted replica](not-shipped/catch-up-pacing.md)
+- [Pacing a write flood for a restarted replica](decisions/catch-up-pacing.md)
 - [Training, distributing and replacing codebooks](not-shipped/codebook-lifecycle.md)
 - [The cost of a filter in one part of a search](not-shipped/filter-cost.md)
 - [The first reads of a new replica](not-shipped/new-replica-reads.md)
