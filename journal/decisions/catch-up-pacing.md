@@ -42,6 +42,7 @@ The spread follows the age of its last checkpoint. The test's limit is 100 s, an
 
 - A flood runs at the rate of the slowest voter that has at least half of the others' rate. During a catch-up, it has an eighth, and further writes get 429.
 - A far slower voter costs a flood 20 s of that in every 5 minutes.
+- Below the leader's capacity nothing is paced, so a replica with half to all of the load's rate still lags forever. Replacing one whose lag has grown in three consecutive windows was not tried.
 - With two lagging voters, only the one that is further behind counts.
 
 **Tests.** `restarted_node_becomes_ready_during_a_flood`, which was an expected failure. `saturated_shard_runs_at_the_rate_of_a_slightly_slower_voter` and

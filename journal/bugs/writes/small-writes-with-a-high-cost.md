@@ -17,6 +17,8 @@ All replicas then stalled. The memtable admission now counts rewritten bytes onc
 
 **Rejected.** One queue for both. Deletions would have to overtake the upserts that wait for a flush, and each entry of a deletion by filter would wait for a whole bulk load's queue.
 
-**Cost.** With a text index, a leader decodes each upsert once more. Reads can wait for two large writes of each queue.
+With the window alone, the deletions delayed the slowest search by 1.7 s, in one run on a busy machine. The second fix was tested only in the simulation.
+
+**Cost.** Throughput and latency were not measured. With a text index, a leader decodes each upsert once more. Reads can wait for two large writes of each queue.
 
 **Tests.** `log_holds_two_unapplied_writes_that_are_small_and_expensive` has seven kinds of write, and `concurrent_payload_updates_of_all_shards_stall_no_replica` the memtables. `deletion_passes_the_upserts_that_wait_for_a_flush` guards the second queue, and passed before.

@@ -6,7 +6,7 @@
 
 **Cause.** The window compared each latency with the lowest one since the start, and so stayed at its minimum.
 
-**Fix.** If all writes at the minimum window are slow for 5 s, the lowest of their latencies becomes the base, up to 1 s. The first faster write lowers it again.
+**Fix.** If all writes at the minimum window are slow for 5 s, the lowest of their latencies becomes the base, up to 1 s. The first faster write lowers it again. In the same test, all writes then succeeded.
 
 | Rejected | Reason |
 | --- | --- |
