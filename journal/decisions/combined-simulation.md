@@ -38,3 +38,10 @@ A test of 16 fixed seeds would have missed a path now and then: in four groups o
 with further seeds, up to 80, until it has seen each path.
 
 The first sign of a frame was a read barrier that several parts share. 416 seeds showed it, although only four fifths have wide reads, so it now counts only in those.
+
+## Results
+
+No seed showed a fault of the product: 646 of the new range and 997 lower ones ran on two commits. Two new seeds failed in the test's own store, which panicked if its fault ended during
+an interrupted read. The check of the searches has not been tried against a planted bug.
+
+The operator of the lower seeds runs a random one of the proposed remedies. That hid a first command which `status` proposed again and again, so the operator of the new range always runs the first.

@@ -119,6 +119,8 @@ struct Scenario {
     read_options: ReadOptions,
     /// Whether every collection with a codebook gets a probe budget.
     lowers_budget_threshold: bool,
+    /// A random choice among the remedies hides a first one that never ends the outage.
+    runs_first_remedy: bool,
 }
 
 impl Scenario {
@@ -158,6 +160,7 @@ impl Scenario {
             checks_searches: false,
             read_options: ReadOptions::default(),
             lowers_budget_threshold: false,
+            runs_first_remedy: false,
         };
         match seed >= FIRST_COMBINED_SEED {
             true => scenario.draw_independent_features(simulation),
@@ -207,6 +210,7 @@ impl Scenario {
             checks_searches: true,
             read_options,
             lowers_budget_threshold: draw(0.8),
+            runs_first_remedy: true,
             ..self
         }
     }

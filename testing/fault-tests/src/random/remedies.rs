@@ -42,8 +42,12 @@ impl Run {
             let commands = overview
                 .iter_remedies_mut()
                 .map(|remedy| remedy.command.clone());
-            let command = (self.cluster.choose_item(commands))
-                .unwrap_or_else(|| panic!("the status names no remedy: {overview:?}"));
+            let command = match self.scenario.runs_first_remedy {
+                true => Vec::from_iter(commands).into_iter().next(),
+                false => self.cluster.choose_item(commands),
+            };
+            let command =
+                command.unwrap_or_else(|| panic!("the status names no remedy: {overview:?}"));
             let result = self.run_remedy(&host, &overview, &command).await;
             tracing::info!(host = host.index, command, ?result, "ran a remedy");
         }
