@@ -24,16 +24,19 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The build profile](decisions/build-profile.md)
 - [One class of bulk CPU work](decisions/bulk-cpu-class.md)
 - [Bulk I/O pacing](decisions/bulk-io-pacing.md)
+- [Pacing a write flood for a lagging voter](decisions/catch-up-pacing.md)
 - [The duration of CI](decisions/ci-duration.md)
 - [The cluster's time](decisions/cluster-clock.md)
 - [A budget of codes for hard queries](decisions/code-budget.md)
 - [Training, distributing and replacing codebooks](decisions/codebook-lifecycle.md)
+- [The simulation of combined features](decisions/combined-simulation.md)
 - [Compact probe plans, and the cost of a part](decisions/compact-plans.md)
 - [A review of consensus, reads and old disks](decisions/consensus-review.md)
 - [The packets that are no part of a search](decisions/control-packets.md)
 - [Repairing corrupt files](decisions/corruption-repair.md)
 - [Model-checking the cutover](decisions/cutover-model.md)
 - [Datatypes and multi-vectors](decisions/datatypes-and-multi-vectors.md)
+- [Reads pass a long write](decisions/deferred-commands.md)
 - [A deletion under a text index failed all searches of its collection](decisions/deferred-posting-removal.md)
 - [A deletion needs a proof](decisions/deletion-needs-proof.md)
 - [Showing an operator what happened](decisions/diagnosis.md)
@@ -80,6 +83,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [One harness for the scripts of known issues](decisions/one-harness-for-known-issues.md)
 - [Pages of an unchanged collection repeated points](decisions/one-ranking-for-all-pages.md)
 - [Online split](decisions/online-split.md)
+- [Conflicts of long operations](decisions/operation-conflicts.md)
 - [A drop, a cancellation and a drain's plan reported what did not happen](decisions/outcomes-of-operations.md)
 - [A description had outdated parameters](decisions/outdated-descriptions.md)
 - [Refusing requests under overload](decisions/overload.md)
@@ -139,6 +143,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Storage layout: one row space per replica](decisions/storage-layout.md)
 - [Record files: the same vector files on every replica](decisions/storage-record-files.md)
 - [Strict mode and JWTs](decisions/strict-mode-and-jwts.md)
+- [The memory of superseded views](decisions/superseded-views.md)
 - [A late heartbeat closes nothing](decisions/suspect-peers.md)
 - [Tagged fields for new metadata](decisions/tagged-metadata.md)
 - [Text analysis, scoring and keyword prefixes](decisions/text-indexes.md)
@@ -187,6 +192,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A backup reused an object that had failed verification](bugs/backups/backup-reused-damaged-object.md)
 - [A complete backup shared objects whose damage no read had recorded](bugs/backups/backup-shared-unread-damage.md)
 - [The runbook for a bad feed restored the wrong time, and wrote to the wrong point](bugs/backups/bad-feed-runbook.md)
+- [A busy collection caused a gap in the archive of another](bugs/backups/busy-collection-caused-another-gap.md)
 - [A jump of the clock deleted the retained backups](bugs/backups/clock-jump-expired-backups.md)
 - [A coordinator deleted its complete backup](bugs/backups/complete-backup-deleted-itself.md)
 - [A copy of a cluster changed the original's restores, and expired its backups](bugs/backups/copied-cluster-forked-the-archive.md)
@@ -196,6 +202,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The deletion of a collection with many shards lost its last writes](bugs/backups/deletion-outran-the-archive.md)
 - [A drain ignored a running restore, and its removal aborted it](bugs/backups/drains-during-restores.md)
 - [A backup that failed while it stored its plan was never deleted](bugs/backups/failed-backup-stayed-incomplete.md)
+- [Status 403 for a missing key failed every backup](bugs/backups/forbidden-read-of-a-missing-key.md)
 - [A forged codebook in a snapshot lowered recall](bugs/backups/forged-codebook.md)
 - [A forged index in a snapshot hid points](bugs/backups/forged-indexes.md)
 - [A full backup did not end a damaged chain](bugs/backups/full-backup-did-not-end-a-chain.md)
@@ -207,12 +214,14 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A shard upload replaced an index that was created while it ran](bugs/backups/index-created-during-upload.md)
 - [The end of a restore undid the deletion of a payload index](bugs/backups/index-deleted-during-restore.md)
 - [The first write to a restored shard logged its large filter for every batch](bugs/backups/large-filter-after-restore.md)
+- [A manifest above 256 MiB was refused](bugs/backups/large-manifests-were-refused.md)
+- [`latest` stopped at a damaged segment, and nothing reported it](bugs/backups/latest-ignored-a-damaged-segment.md)
 - [`latest` from a running cluster's directory store restored an old state](bugs/backups/latest-missed-an-idle-segment.md)
 - [`latest` restored a deleted collection](bugs/backups/latest-restored-a-deleted-collection.md)
 - [After a return to disk images, `latest` restored the lost history](bugs/backups/latest-restored-a-lost-history.md)
 - [A live restore behind an aborted move made its shard depend on one rack](bugs/backups/live-restore-behind-aborted-move.md)
 - [A restore into a live shard left two of four replicas in one rack](bugs/backups/live-restore-broke-rack-tolerance.md)
-- [A long replay can fill a small disk (open)](bugs/backups/long-replay-fills-a-small-disk.md)
+- [A long replay filled a small disk](bugs/backups/long-replay-fills-a-small-disk.md)
 - [A restore reverted a completed move](bugs/backups/moves-during-a-restore.md)
 - [After a return to disk images, the time of the loss had the images' data](bugs/backups/old-disks-hid-a-gap.md)
 - [One node without the store stopped all scheduled backups](bugs/backups/one-node-without-the-store.md)
@@ -221,6 +230,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [An overlong backup name was reported as a failure of the store](bugs/backups/overlong-backup-name.md)
 - [A collection's own backup skipped the check of its indexes](bugs/backups/own-backup-with-conflicting-index.md)
 - [A paused machine dated writes too early](bugs/backups/paused-machine-dated-writes-too-early.md)
+- [A scheduled backup blocks the deletions of release 0.3.0 (open)](bugs/backups/plans-blocked-earlier-releases.md)
 - [A retention that was raised during a backup did not stop the expiry](bugs/backups/raised-retention-was-ignored.md)
 - [A restore erased writes that were acknowledged after a recovery of its shard](bugs/backups/recovery-during-restore.md)
 - [A rejected write blocked a shard restore](bugs/backups/rejected-write-blocked-restore.md)
@@ -243,11 +253,15 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The version of a restored point fell with its next write](bugs/backups/restored-point-versions.md)
 - [A node that returned from a partition aborted backups and restores](bugs/backups/returning-node-aborted-backups.md)
 - [A backup failed after 2 s of an S3 outage](bugs/backups/s3-closed-connections.md)
+- [A shard restore waited for another shard](bugs/backups/shard-restore-awaited-another-shard.md)
 - [A rejoin made intact snapshots unreadable](bugs/backups/snapshots-after-a-rejoin.md)
+- [The snapshots of one collection blocked all backups](bugs/backups/snapshots-blocked-other-backups.md)
 - [Snapshots were not scrubbed](bugs/backups/snapshots-were-not-scrubbed.md)
+- [A backup that overlapped a split was not repeated](bugs/backups/split-ended-a-backup-retry.md)
 - [After a split, one cluster's archive counted as two histories](bugs/backups/split-reported-a-false-fork.md)
 - [A split during an outage of the store left a gap](bugs/backups/split-retired-unarchived-parents.md)
 - [A refused write blocked restores to a time](bugs/backups/stale-write-blocked-restores.md)
+- [A standby of release 0.4.0 restored a stale `latest`](bugs/backups/standby-restored-a-stale-latest.md)
 - [`status` showed no gap between the end of a chain and the start of the next](bugs/backups/status-missed-an-ended-chain.md)
 - [A snapshot upload was buffered without a limit](bugs/backups/upload-buffer.md)
 - [A restore undid acknowledged writes by filter](bugs/backups/writes-during-restores.md)
@@ -278,11 +292,13 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [An election stranded a replica on a full disk](bugs/disk-space/election-stranded-a-full-replica.md)
 - [Without free inodes, deletions were refused](bugs/disk-space/exhausted-inodes.md)
 - [A text index that outgrew the disk blocked all checkpoints](bugs/disk-space/index-outgrew-the-disk.md)
+- [Light writes kept the files that compaction had replaced](bugs/disk-space/light-writes-kept-obsolete-files.md)
 - [Three stalls of nearly full disks](bugs/disk-space/nearly-full-disks.md)
 - [A new node exited on a full disk](bugs/disk-space/new-node-on-a-full-disk.md)
 - [Obsolete index rows blocked the checkpoint that would free them](bugs/disk-space/obsolete-index-rows-blocked-checkpoints.md)
 - [An omitted index did not fit beside its snapshot](bugs/disk-space/omitted-index-did-not-fit-again.md)
 - [Deleting a snapshot did not free an omitted index](bugs/disk-space/snapshot-deletion-freed-no-omitted-index.md)
+- [Splits took their disk space after their decision](bugs/disk-space/splits-filled-the-disk.md)
 - [Two kinds of update filled all disks](bugs/disk-space/unestimated-updates.md)
 
 ## bugs/membership
@@ -330,10 +346,12 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [Steps that ran alone took the memory of four](bugs/memory/allocator-kept-parsed-payloads.md)
 - [An upsert of 17 MB ended a node of 2 GiB](bugs/memory/batch-upsert-memory.md)
+- [A bulk load got 429 at once from an empty node](bugs/memory/bodies-did-not-wait-for-memory.md)
 - [A small upsert into 4,096 shards ended all nodes](bugs/memory/buffer-blocks-of-many-shards.md)
 - [A returning node exhausted its memory at every start](bugs/memory/catch-up-memory.md)
 - [Large reads waited for each other for 30 s](bugs/memory/circular-memory-waits.md)
-- [Many collections end a node at every start](bugs/memory/collections-exhaust-memory.md)
+- [Many collections ended a node at every start](bugs/memory/collections-exhaust-memory.md)
+- [A transfer or a restore brought a replica that did not fit](bugs/memory/copied-replica-memory.md)
 - [Concurrent scrolls with a large limit ended the node](bugs/memory/deep-scroll-memory.md)
 - [One large deferred row made an idle node refuse requests on its field](bugs/memory/deferred-rows-refused-reads.md)
 - [Delegated searches ended their delegate](bugs/memory/delegated-search-memory.md)
@@ -352,8 +370,9 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A phrase on a large text ended all replicas, and again at every start](bugs/memory/phrase-exhausted-memory.md)
 - [Points can fill the memory of a node (open)](bugs/memory/points-fill-memory.md)
 - [A burst of upserts through many coordinators ended a leader, and then its successor](bugs/memory/queued-proposal-memory.md)
-- [Slow reads beside overwrites end a node](bugs/memory/reads-beside-overwrites.md)
+- [Slow reads beside overwrites ended a node](bugs/memory/reads-beside-overwrites.md)
 - [The points that a node had missed ended it after its return](bugs/memory/returning-node-memory.md)
+- [The send queues to slow peers were in no share](bugs/memory/send-queue-memory.md)
 - [A split by a large factor ended all nodes of its shard](bugs/memory/split-memory.md)
 - [Custom stop words made a small request end a node](bugs/memory/stop-words-in-each-condition.md)
 - [A training ended a node, and again at every start](bugs/memory/training-exhausted-memory.md)
@@ -382,6 +401,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [The example alerts misreported an isolated node](bugs/monitoring/alerts-of-an-isolated-node.md)
 - [The console showed an outage as good service](bugs/monitoring/console-hides-failures.md)
+- [The console misled during faults](bugs/monitoring/console-misled-during-faults.md)
 - [A restarted node misjudged a peer that had died before its start](bugs/monitoring/downtime-of-unheard-peer.md)
 - [`status` was `Healthy` while one rack had a shard's majority](bugs/monitoring/healthy-status-hid-a-shared-rack.md)
 - [An isolated node reported a running split as completed](bugs/monitoring/isolated-node-reported-no-split.md)
@@ -399,6 +419,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A forced removal through a node with a failed link took the last copy](bugs/network/forced-removal-beside-failed-link.md)
 - [A large entry on a slow link deposed all leaders](bugs/network/large-entries-on-slow-links.md)
 - [A burst of connections was reset](bugs/network/listen-backlog.md)
+- [A saturated link kept its leadership, and slow followers took one](bugs/network/slow-links-and-leaders.md)
 - [Peer connections that stalled while heartbeats passed](bugs/network/stalled-peer-connections.md)
 - [Requests failed beside one dead and one starved replica](bugs/network/starved-survivor.md)
 
@@ -550,6 +571,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [An aborted fill started again](bugs/transfers/aborted-fill-restarted.md)
 - [Rebuilds that could not finish blocked those that could](bugs/transfers/blocked-rebuilds-kept-their-slots.md)
+- [Transfers ignored a quota below one CPU, and the Kubernetes example had no quota](bugs/transfers/cpu-quotas-and-requests.md)
 - [A node in a crash loop was never rebuilt](bugs/transfers/crash-loop-prevented-rebuilds.md)
 - [A rack drained node by node overloaded the cluster](bugs/transfers/drain-splits-replica-sets.md)
 - [A drop waited for a verification that nobody ran](bugs/transfers/drop-awaited-obsolete-verification.md)
@@ -620,14 +642,15 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [An overload limit outlasted an idle period](bugs/writes/overload-after-idleness.md)
 - [A write beyond a payload limit was applied in part](bugs/writes/payload-limits-across-shards.md)
 - [A size limit refused writes that add nothing](bugs/writes/size-limit-refused-writes-that-add-nothing.md)
+- [Small writes with a high cost passed the window, and blocked all searches](bugs/writes/small-writes-with-a-high-cost.md)
 - [A refused write to several shards got status 504](bugs/writes/statuses-of-multi-shard-writes.md)
 - [An entry larger than a peer message](bugs/writes/unbounded-entry-size.md)
 - [One `update_filter` occupied all apply threads](bugs/writes/update-filter-occupied-apply-threads.md)
+- [After a rise of its latency, a shard refused a load that it could carry](bugs/writes/window-after-a-latency-rise.md)
 - [A running batch wrote to the successor of a removed vector](bugs/writes/write-crossed-vector-name-removal.md)
 
 ## not-shipped
 
-- [Pacing a write flood for a restarted replica](decisions/catch-up-pacing.md)
 - [Training, distributing and replacing codebooks](not-shipped/codebook-lifecycle.md)
 - [The cost of a filter in one part of a search](not-shipped/filter-cost.md)
 - [The first reads of a new replica](not-shipped/new-replica-reads.md)
