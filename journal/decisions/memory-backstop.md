@@ -56,10 +56,19 @@ The noise exceeds the differences, so a cost of up to 20% is neither shown nor e
 In one run of seed 1, 5% of the requests got 429 and 3% got 507.
 
 The goal was an account within 15% of the measured memory, and it was missed. After the load, a node's memory exceeded its charges by up to 77 MiB, which is 20% of the limit, and by 115 MiB
-for some seconds. The allocator's free and partly used pages are the presumed cause. The test asserts 25%.
+for some seconds. The test asserts 25%.
+
+A later run with jemalloc's profiler and statistics found the cause. The last profile of a node had 150 MiB of live allocations, and the charges were 146 to 152 MiB. The nodes
+held 77 to 81 MiB more. Partly used slabs took 30 to 35 MiB, because the leaves of an index die in another order than they were allocated. Free pages and the allocator's metadata
+took 26 to 56 MiB. So the estimates are right, and the gap is the allocator's. After scattered overwrites beside slow reads, the slabs alone wasted 80 MiB.
+
+A factor on the points would close the gap in this test, but take a sixth of the capacity of nodes that have no such waste. A charge of the measured waste
+would not fall after a deletion, so its refusals might not end. Neither was built, and the limit of the test is unchanged.
 
 ## Limits
 
 - Admitted work finishes, so one request or job that allocates more than 5/64 beyond its estimate can still end a node. So can a peer's read, which is never refused.
-- The Chinese dictionary (73 MB), the validation of uploads, and one oversized payload, file or merge have no charge that refuses them. Only the backstop covers them.
-- The estimate of a replica that a transfer or a restore brings is still low for large payload indexes.
+- One oversized payload, file or merge is charged, but nothing refuses it. Only the backstop covers it.
+- The Chinese dictionary counts toward the points once it is loaded, so the load itself can end a full node of under about 512 MiB. A charge in advance would take
+  70 MiB from every node with a multilingual index, and a `qdrant/bm25` document needs no index. (Test: `chinese_dictionary_is_charged_once_it_is_loaded`.)
+- Uploads of the log archive and validations of uploads borrow their memory. The former are bounded by a constant, and the latter by the measured memory.

@@ -63,3 +63,17 @@ their own arena. The two changes were not measured separately. With the blocks, 
 278 MB were mapped, and the node measures only those. The likely rest is the freed parts of huge pages, which stay charged until the kernel splits them.
 Below 1 GiB, a node now uses no huge pages. Counting those parts instead could refuse inserts for memory that the kernel would free under pressure. Larger nodes have the same
 blind spot, with more room for it.
+
+## Whether huge pages stall
+
+With the kernel's default `defrag=madvise`, `thp:always` lets a page fault compact memory. A C program timed 15,360 first writes to a region of 2 MiB with each setting, over
+8 minutes on a saturated virtual machine. The figures are microseconds of the thread's CPU time.
+
+| Pages | First write: median | p99 | Maximum | All 2 MiB: median | p99 | Maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 KiB | 7 | 30 | 1,207 | 1,418 | 2,230 | 22,233 |
+| 2 MiB | 98 | 5,357 | 6,677 | 103 | 5,364 | 6,690 |
+
+So one fault in a hundred took over 5 ms, which small pages spread over 512 faults. None of these compacted memory, because `compact_stall` did not rise. The presumed cause is memory that the
+hypervisor had not backed yet. Earlier that day, the same machine had 13,535 such stalls beside 887,000 huge faults, of unknown durations. The stalls of a fragmented machine,
+and their effect on a node's latency, are thus still not measured. The setting is unchanged. `defrag=defer` avoids compaction in a fault.

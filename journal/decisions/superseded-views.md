@@ -40,7 +40,11 @@ It also polled for the expiry. Each poll counted as progress, so a read on a sta
 
 ## Costs and limits
 
-- A read that must restart after 30 s gets 429.
+- A read that must restart after 30 s gets 429. In four runs of the script, 14 of 32 counts did, and 25 of 1,460 upserts met the backstop.
+- The margin is small: its node of 384 MiB peaked at 340 to 377 MiB. Freed views leave partly used slabs, and in the worst run 90 MiB stayed borrowed, presumably by background jobs.
+  With limits of 1/4 and 1/2 of the requests' share, and writes that wait during a shortage, four runs peaked at 312 to 348 MiB, and 23 of 33 counts got 429. That change is not merged.
+- Three nodes of a debug build took 1,378 to 1,465 µs of CPU time per search before, and 1,380 to 1,732 µs with a first version of this and of the charged send queues. An upsert of 10 points
+  took 7.8 to 9.1 ms, and then 8.4 to 9.8 ms. These were three runs each on a saturated machine, so a cost of about 10% is neither shown nor excluded.
 - A written replica has a timer of 50 ms, and a read that waits sets one once.
 - A view is charged 50 to 100 ms after it was superseded.
 - Checkpoints and index builds are charged, but cannot expire. Only the backstop stops the writes beside them.

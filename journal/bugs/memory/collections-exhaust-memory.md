@@ -25,6 +25,7 @@ a replica by its reservation, then by its map, and then by its charge.
 **Cost.** A creation takes one more round trip, of at most 500 ms. A node with over 70 replicas that is at the limit of its points refuses every collection that is placed on it, because the
 placement ignores memory. A refused creation keeps its reservations on other nodes for 10 s, and a replica counts twice while it opens.
 
-**Limits.** A node that does not answer in time refuses nothing. Below cluster version 5, only the coordinator checks its memory.
+**Limits.** A node of 256 MiB accepted about 1,250 replicas, and survived six of six starts with them, but peaked at about 217 MiB.
+A node that does not answer in time refuses nothing. Below cluster version 5, only the coordinator checks its memory.
 
 **Tests.** `collections_are_refused_once_their_replicas_do_not_fit_on_a_peer` and `memory/collections_exhaust_memory.py`.
