@@ -53,6 +53,24 @@ fn one_budget_serves_each_filter_limit_and_node_count() {
     }
 }
 
+/// A filter without an index takes its hits from such a ranking, at any position.
+#[test]
+fn deep_ranking_contains_its_last_rows() {
+    const LIMIT: usize = 1_000;
+    const TAIL_LEN: usize = 100;
+    let dataset = generate_dataset(Distribution::Clustered, Distance::Cosine, 90_000, 32);
+    let fixture = Fixture::new(dataset, 90_000);
+    let effort = create_effort(8, ProbeRound::All);
+    let results = fixture.search_queries(&fixture.all_ids, LIMIT, effort);
+    let [head_count, total_count] = [LIMIT - TAIL_LEN, LIMIT]
+        .map(|limit| limit as f64 * fixture.compute_recall(&results, &fixture.all_ids, limit));
+    let recall = (total_count - head_count) / TAIL_LEN as f64;
+    assert!(
+        recall >= 0.97,
+        "the last {TAIL_LEN} rows have a recall of {recall}"
+    );
+}
+
 #[test]
 fn first_round_is_bounded_and_the_second_restores_the_recall_of_hard_queries() {
     let dataset = generate_dataset(Distribution::Uniform, Distance::Euclid, 90_000, 96);

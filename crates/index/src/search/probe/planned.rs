@@ -17,6 +17,11 @@ const BUDGET_LIMIT: usize = 10;
 /// grows with this power of that depth.
 const DEPTH_EXPONENT: f32 = 0.42;
 
+/// A round has at least this many entries for each result beyond `BUDGET_LIMIT`. `DEPTH_EXPONENT` alone
+/// lets a deep ranking contain most rows of its lists, so that it ends with arbitrary ones. Scanning these
+/// entries costs less than rescoring the candidates of a result.
+const MIN_ENTRY_COUNT_PER_RESULT: f32 = 200.0;
+
 /// The longest plan of a coordinator. These lists take about 35 kB, and 8 ms to rank. Each group that needs
 /// more ranks them again. A filter of 0.1% among 2 billion points needs half as many.
 pub const MAX_PLANNED_LIST_COUNT: usize = 32_768;
@@ -69,8 +74,11 @@ const MAX_ORDINARY_DISTANCE_RATIO: f32 = 1.5;
 /// Returns the lists of a search for `limit` results among a fraction `selectivity` of the rows, if an
 /// unfiltered one for 10 results has `base_count`.
 pub fn count_planned_lists(base_count: f32, limit: usize, selectivity: f32) -> usize {
-    let depth_ratio = limit.max(BUDGET_LIMIT) as f32 / BUDGET_LIMIT as f32 / selectivity;
-    MIN_STEP_LIST_COUNT.max((base_count * depth_ratio.powf(DEPTH_EXPONENT)).ceil() as usize)
+    MIN_STEP_LIST_COUNT.max((base_count * compute_depth_factor(limit, selectivity)).ceil() as usize)
+}
+
+fn compute_depth_factor(limit: usize, selectivity: f32) -> f32 {
+    (limit.max(BUDGET_LIMIT) as f32 / BUDGET_LIMIT as f32 / selectivity).powf(DEPTH_EXPONENT)
 }
 
 /// Returns the part of `difficulty` that applies to a first round, which has `list_count` lists without it.
@@ -145,15 +153,21 @@ impl Prober<'_, '_> {
         get_min_difficulty(self.scanner.filter.is_some() || self.scanner.sources.is_filtered())
     }
 
-    /// Returns the lists of an unfiltered search for 10 results in the round of `budget`.
+    /// Returns the `base_count` of `count_planned_lists` for `merged_limit` results in the round of `budget`.
     fn count_base_lists(
         &self,
         budget: ProbeBudget,
         difficulty: f32,
         effort_factor: f32,
+        merged_limit: usize,
         row_share: f32,
     ) -> f32 {
         let mut base_count = difficulty * budget.list_count as f32;
+        if self.has_v5_rules {
+            let result_count = merged_limit.saturating_sub(BUDGET_LIMIT) as f32 * row_share;
+            let min_count = MIN_ENTRY_COUNT_PER_RESULT * result_count / self.get_entries_per_list();
+            base_count = base_count.max(min_count / compute_depth_factor(merged_limit, 1.0));
+        }
         if budget.round == ProbeRound::Second {
             let min_count = MIN_CODE_BUDGET * row_share / self.get_entries_per_list();
             base_count = min_count.max(HARD_QUERY_FACTOR * base_count);
@@ -171,7 +185,13 @@ impl Prober<'_, '_> {
     ) -> CodeBudget {
         match budget.filter(|budget| budget.round != ProbeRound::Converging) {
             Some(budget) => CodeBudget::Planned {
-                base_count: self.count_base_lists(budget, 1.0, effort_factor, row_share),
+                base_count: self.count_base_lists(
+                    budget,
+                    1.0,
+                    effort_factor,
+                    merged_limit,
+                    row_share,
+                ),
                 merged_limit,
             },
             None => CodeBudget::Converging { effort_factor },
@@ -259,8 +279,13 @@ impl Prober<'_, '_> {
             return self.require_scan();
         }
         // A filter with few matches thus needs no ranking of the lists.
-        let min_base_count =
-            self.count_base_lists(budget, self.get_min_difficulty(), effort_factor, row_share);
+        let min_base_count = self.count_base_lists(
+            budget,
+            self.get_min_difficulty(),
+            effort_factor,
+            merged_limit,
+            row_share,
+        );
         let selectivity = self.scanner.sources.get_selectivity();
         let min_count = count_planned_lists(min_base_count, merged_limit, selectivity);
         if !self.is_probing_cheaper(min_count as f32)? {
@@ -273,7 +298,8 @@ impl Prober<'_, '_> {
             self.compute_difficulty().unwrap_or(1.0),
             count_planned_lists(first_base_count, merged_limit, selectivity),
         );
-        let base_count = self.count_base_lists(budget, difficulty, effort_factor, row_share);
+        let base_count =
+            self.count_base_lists(budget, difficulty, effort_factor, merged_limit, row_share);
         let max_step_count = self.count_step_lists();
 
         let may_converge = !self.is_rare_topic()
