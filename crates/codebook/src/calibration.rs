@@ -7,9 +7,9 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{ClusterVersion, CollectionId, ContentHash, VectorName};
+use liveshard_model::{ClusterVersion, CollectionId, ContentHash, VectorName, format::Tagged};
 use liveshard_read::SampledQuery;
-use liveshard_routing::{CollectionResult, collect_reports, register_handler};
+use liveshard_routing::{CollectionResult, collect_reports, get_codebook, register_handler};
 use liveshard_shard_map::{Collection, ProbeBudgets};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,9 @@ const REFERENCE_FACTOR: u32 = 4;
 /// queries get no more lists than others, so a codebook starts with the latter.
 const UNSAMPLED_FACTOR: u32 = 3;
 const MAX_SAMPLED_FACTOR: u32 = 6;
+/// The smallest multiples from cluster version 5. See `compute_min_count`.
+const MIN_PREDICTED_FACTOR: f32 = 1.25;
+const MIN_UNPREDICTED_FACTOR: f32 = 2.5;
 /// Stored vectors in separated clusters need the fewest lists, which says little about other queries.
 const MIN_UNSAMPLED_LIST_COUNT: u32 = MAX_SAMPLED_FACTOR * MIN_LIST_COUNT;
 
@@ -85,7 +88,8 @@ pub(crate) fn register_sample_handler(manager: &Arc<CodebookManager>) {
 /// The trainer's state for one vector name.
 #[derive(Default)]
 pub(crate) struct Calibration {
-    codebook_hash: Option<ContentHash>,
+    /// The hash of the codebook, and the cluster version whose search rules apply.
+    index_key: Option<(ContentHash, ClusterVersion)>,
     next_check_time: Option<Instant>,
     next_calibration_time: Option<Instant>,
     /// At the previous check, and at the last calibration unless queries have been sampled since.
@@ -100,10 +104,10 @@ pub(crate) struct Calibration {
 }
 
 impl Calibration {
-    /// Keeps only the sampled queries, for a new codebook.
+    /// Keeps only the sampled queries, for a new `index_key`.
     fn reset_budgets(&mut self) {
         *self = Self {
-            codebook_hash: self.codebook_hash,
+            index_key: self.index_key,
             queries: std::mem::take(&mut self.queries),
             ..Self::default()
         };
@@ -125,12 +129,13 @@ impl Calibration {
     ) -> CollectionResult<()> {
         let published = collection.probe_budgets.get(vector_name).copied();
         let codebook_hash = collection.codebooks[vector_name].hash;
-        if self.codebook_hash.replace(codebook_hash) != Some(codebook_hash) {
+        let version = manager.runtime.get_cluster_version();
+        if self.index_key.replace((codebook_hash, version)) != Some((codebook_hash, version)) {
             self.reset_budgets();
         }
-        let is_first = published.is_none_or(|old| old.codebook_hash != codebook_hash);
+        let is_first = published.is_none_or(|old| !old.is_calibrated_for(codebook_hash, version));
         // Nodes of release 0.4.0 take no offers, so the trainer then publishes once it has seen a write.
-        let uses_offers = !is_first && manager.runtime.get_cluster_version() >= ClusterVersion::V5;
+        let uses_offers = !is_first && version >= ClusterVersion::V5;
         let is_written = std::mem::replace(&mut self.checked_counters, counters) != counters;
         if self.pending_budgets.is_some() && !uses_offers && (is_written || is_first) {
             return self
@@ -214,8 +219,8 @@ impl Calibration {
         let offer = OfferBudgets {
             collection_id: collection.id,
             vector_name: vector_name.clone(),
-            replaced_budgets,
-            budgets,
+            replaced_budgets: Tagged(replaced_budgets),
+            budgets: Tagged(budgets),
         };
         // An offer of the published budgets withdraws the previous one.
         offer.send_to_nodes(manager).await;
@@ -272,8 +277,10 @@ impl Calibration {
         concurrency: usize,
     ) -> CollectionResult<()> {
         let codebook = collection.codebooks[vector_name];
+        let (_, version) = self.index_key.expect("`check_budgets` sets `index_key`");
+        let has_difficulty = version >= ClusterVersion::V5;
         let published = (collection.probe_budgets.get(vector_name))
-            .filter(|budgets| budgets.codebook_hash == codebook.hash);
+            .filter(|budgets| budgets.is_calibrated_for(codebook.hash, version));
         let stored_queries =
             collect_stored_queries(manager, collection, vector_name, QUERY_COUNTS[0]).await?;
         let create_benchmark = |queries, own_hit_count| Benchmark {
@@ -304,10 +311,17 @@ impl Calibration {
         };
 
         let max_count = MAX_SAMPLED_FACTOR * stored_count;
-        let unsampled_count = match manager.runtime.get_cluster_version() >= ClusterVersion::V5 {
+        let unsampled_count = match has_difficulty {
             true => (UNSAMPLED_FACTOR * stored_count).max(MIN_UNSAMPLED_LIST_COUNT),
             false => max_count,
         };
+        let mut min_counts = [stored_count; 2];
+        if has_difficulty {
+            let is_predicted = get_codebook(&manager.storage, collection, vector_name)
+                .is_some_and(|stored| !stored.get_codebook().has_varying_lengths());
+            min_counts = [is_predicted, false]
+                .map(|is_predicted| compute_min_count(stored_count, is_predicted));
+        }
         let stored_queries = &stored_queries[..stored_queries.len().min(MIN_QUERY_COUNT)];
         let filtered_queries = match self.queries[1].len() < MIN_QUERY_COUNT {
             true => add_stored_filters(manager, collection, vector_name, stored_queries).await?,
@@ -328,7 +342,7 @@ impl Calibration {
                 (count, benchmark.measure_curve(&counts, stored_count).await?)
             } else {
                 let benchmark = create_benchmark(queries.make_contiguous(), 0);
-                let range = (stored_count, max_count);
+                let range = (min_counts[index], max_count);
                 (benchmark.find_list_count(stored_count, range, published_count)).await?
             };
             let recall = curve.get_recall(published_count.unwrap_or(list_counts[index]));
@@ -339,8 +353,20 @@ impl Calibration {
             codebook_hash: codebook.hash,
             trained_vector_count: codebook.trained_vector_count,
             list_counts,
+            has_difficulty,
         });
         Ok(())
+    }
+}
+
+/// Returns the smallest budget that sampled queries can cause. It keeps a recall of 0.95 for harder queries, which
+/// can follow without a write. `is_predicted` is whether the difficulty of a query shows that. It cannot show that a
+/// filter excludes the nearest rows.
+fn compute_min_count(stored_count: u32, is_predicted: bool) -> u32 {
+    let scale_count = |factor: f32| (factor * stored_count as f32) as u32;
+    match is_predicted {
+        true => scale_count(MIN_PREDICTED_FACTOR),
+        false => scale_count(MIN_UNPREDICTED_FACTOR).max(MIN_UNSAMPLED_LIST_COUNT),
     }
 }
 

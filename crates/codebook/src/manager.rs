@@ -97,8 +97,8 @@ impl CodebookManager {
             && self.runtime.get_cluster_version() >= ClusterVersion::V4
     }
 
-    /// Whether the trainer will publish the first probe budget of the current codebook, or remove the
-    /// budget. Either changes the results of searches without a write.
+    /// Whether the trainer will publish the first probe budget of the current codebook and search rules, or
+    /// remove the budget. Either changes the results of searches without a write.
     pub fn is_budget_pending(
         &self,
         collection: &Collection,
@@ -108,10 +108,11 @@ impl CodebookManager {
         let Some(codebook) = collection.codebooks.get(vector_name) else {
             return false;
         };
-        let published_hash =
-            (collection.probe_budgets.get(vector_name)).map(|budgets| budgets.codebook_hash);
+        let version = self.runtime.get_cluster_version();
+        let is_calibrated = (collection.probe_budgets.get(vector_name))
+            .map(|budgets| budgets.is_calibrated_for(codebook.hash, version));
         let needs_budget = self.needs_budget(collection, vector_name, vector_count);
         // The trainer ignores a name without vectors.
-        vector_count > 0 && published_hash != needs_budget.then_some(codebook.hash)
+        vector_count > 0 && is_calibrated != needs_budget.then_some(true)
     }
 }

@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{CollectionId, VectorName};
+use liveshard_model::{CollectionId, VectorName, format::Tagged};
 use liveshard_routing::{CollectionResult, collect_reports, register_handler};
 use liveshard_shard_map::{Collection, ProbeBudgets};
 use liveshard_transport::{Rpc, TrafficClass};
@@ -23,8 +23,8 @@ pub(crate) struct OfferBudgets {
     pub collection_id: CollectionId,
     pub vector_name: VectorName,
     /// The offer is void once the collection has other budgets than these.
-    pub replaced_budgets: ProbeBudgets,
-    pub budgets: ProbeBudgets,
+    pub replaced_budgets: Tagged<ProbeBudgets>,
+    pub budgets: Tagged<ProbeBudgets>,
 }
 
 impl Rpc for OfferBudgets {
@@ -35,8 +35,8 @@ impl Rpc for OfferBudgets {
 
 impl OfferBudgets {
     pub fn is_valid_for(&self, collection: &Collection) -> bool {
-        collection.probe_budgets.get(&self.vector_name) == Some(&self.replaced_budgets)
-            && self.budgets != self.replaced_budgets
+        collection.probe_budgets.get(&self.vector_name) == Some(&self.replaced_budgets.0)
+            && self.budgets.0 != self.replaced_budgets.0
     }
 
     pub async fn send_to_nodes(self, manager: &CodebookManager) {
@@ -72,7 +72,7 @@ pub async fn publish_offered_budgets(manager: &CodebookManager, name: &str) {
             .iter()
             .filter(|(_, offer)| offer.is_valid_for(&collection))
         {
-            publish_budgets(manager, &collection, &offer.vector_name, offer.budgets).await?;
+            publish_budgets(manager, &collection, &offer.vector_name, offer.budgets.0).await?;
         }
         CollectionResult::Ok(())
     };

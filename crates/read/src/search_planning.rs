@@ -34,14 +34,16 @@ pub(crate) fn apply_probe_budget(
     requests: &mut [SearchRequest],
 ) {
     let request = &requests[0];
-    let list_count = collection.find_probe_list_count(&request.vector_name, &request.filter);
+    let runtime = &executor.reader.runtime;
+    let version = runtime.get_cluster_version();
+    let find_list_count =
+        |filter: &Filter| collection.find_probe_list_count(&request.vector_name, filter, version);
     let (SearchEffort::Default | SearchEffort::Scaled(_), Some(mut list_count)) =
-        (request.effort, list_count)
+        (request.effort, find_list_count(&request.filter))
     else {
         return;
     };
     let (percent, round) = (request.effort.get_percent(), ProbeRound::All);
-    let runtime = &executor.reader.runtime;
     // Calibration repeats each sampled search, which must therefore scan no payloads.
     if uses_indexes(
         &request.filter,
@@ -51,10 +53,9 @@ pub(crate) fn apply_probe_budget(
         if percent == 100 {
             (executor.query_samples).record_search(runtime, collection.id, request);
         }
-    } else if runtime.get_cluster_version() >= ClusterVersion::V5 {
+    } else if version >= ClusterVersion::V5 {
         // The index ranks rows without such conditions, and the filtered budget is not calibrated for that.
-        let unfiltered_count =
-            collection.find_probe_list_count(&request.vector_name, &Filter::default());
+        let unfiltered_count = find_list_count(&Filter::default());
         list_count = list_count.max(unfiltered_count.unwrap_or(0));
     }
     for request in requests {

@@ -7,8 +7,8 @@ use std::{
 };
 
 use liveshard_model::{
-    CollectionConfig, CollectionId, ContentHash, Filter, GlobalShardId, MapVersion, NodeId,
-    PointId, ReplicaId, ShardId, ShardSchema, VectorName, VectorSchema,
+    ClusterVersion, CollectionConfig, CollectionId, ContentHash, Filter, GlobalShardId, MapVersion,
+    NodeId, PointId, ReplicaId, ShardId, ShardSchema, VectorName, VectorSchema,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,10 +86,15 @@ impl Collection {
     }
 
     /// Returns the `ProbeBudget::list_count` of a search, or `None` if `vector_name` has no budget.
-    pub fn find_probe_list_count(&self, vector_name: &str, filter: &Filter) -> Option<u32> {
+    pub fn find_probe_list_count(
+        &self,
+        vector_name: &str,
+        filter: &Filter,
+        cluster_version: ClusterVersion,
+    ) -> Option<u32> {
         let budgets = self.probe_budgets.get(vector_name)?;
         let codebook = self.codebooks.get(vector_name)?;
-        Some(budgets.compute_list_count(codebook.trained_vector_count, filter))
+        Some(budgets.compute_list_count(codebook.trained_vector_count, filter, cluster_version))
     }
 
     pub fn get_shard(&self, shard_id: ShardId) -> Option<&Arc<Shard>> {

@@ -33,10 +33,7 @@ Cells are recall@10 and the index's CPU ms, for 500 queries among 1,000,000 Mini
   Without that limit, `first_round_costs_less_than_a_scan_of_the_matches` failed.
 - The two expected failures in `random_recall.rs` are now ordinary tests, at the lower budget. 22 other seeds passed too, before that limit was added. `hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write` passes at seeds 1 to 3.
 
-**Still open.**
-
-- If easy queries and a write have lowered the budget, and harder queries follow without any write, the low budget stays: 0.944 in the simulator, before the later fixes, and 0.93 to 0.95 for real misspelled queries after them. `estimated_recall` shows it.
-  Raising it at once would shift the pages of an unchanged collection, so one of the two promises must give way.
+A lowered budget has [its own entry](recall-after-a-lowered-budget.md).
 
 **Tests.** `first_budget_serves_hard_queries_without_a_write`, and `recall_holds_under_a_probe_budget`. `hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write`
 had dropped its bound of 0.965 and its assertion that the recall rises. It has both again, beside those on the first round.

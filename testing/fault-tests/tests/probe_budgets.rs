@@ -4,9 +4,9 @@ use std::{ops::Range, time::Duration};
 
 use liveshard_fault_tests::{TestCluster, create_collection_request};
 use liveshard_model::{
-    ClusterVersion, CollectionStatus, CreateCollection, Distance, Payload, Point, PointChange,
-    PointId, PointSelector, ProbeBudget, ProbeRound, QueryRequest, QueryTarget, SearchEffort,
-    Service, Vector, VectorInput, VectorName, VectorParams, WriteRequest,
+    ClusterVersion, CollectionStatus, Condition, CreateCollection, Distance, Filter, Payload,
+    Point, PointChange, PointId, PointSelector, ProbeBudget, ProbeRound, QueryRequest, QueryTarget,
+    SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams, WriteRequest,
 };
 use liveshard_shard_map::ProbeBudgets;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
@@ -102,11 +102,29 @@ async fn search_vectors(
     effort: SearchEffort,
     host_offset: usize,
 ) -> Vec<Vec<PointId>> {
+    search_with_filter(
+        cluster,
+        generate_query,
+        effort,
+        host_offset,
+        &Filter::default(),
+    )
+    .await
+}
+
+async fn search_with_filter(
+    cluster: &TestCluster,
+    generate_query: fn(u64) -> Vector,
+    effort: SearchEffort,
+    host_offset: usize,
+    filter: &Filter,
+) -> Vec<Vec<PointId>> {
     let mut results = Vec::new();
     for index in 0..QUERY_COUNT {
         let target = QueryTarget::Nearest(VectorInput::Vector(generate_query(index)));
         let request = QueryRequest {
             effort,
+            filter: filter.clone(),
             ..QueryRequest::new(target, 10)
         };
         let host = cluster.get_host((host_offset + index as usize) % 3);
@@ -168,6 +186,17 @@ async fn publish_next_budget(cluster: &TestCluster) -> u32 {
     get_budgets(cluster).unwrap().list_counts[0]
 }
 
+async fn set_unfiltered_budget(cluster: &TestCluster, list_count: u32) {
+    let mut budgets = get_budgets(cluster).unwrap();
+    budgets.list_counts[0] = list_count;
+    let command = (cluster.get_collection(COLLECTION)).build_budget_command("", Some(budgets));
+    let host = cluster.get_host(0);
+    let request =
+        host.run_request(async |node| node.get_cluster().unwrap().submit_command(command).await);
+    request.await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+}
+
 #[test]
 fn first_budget_serves_hard_queries_without_a_write() {
     for seed in 1..=2 {
@@ -183,7 +212,67 @@ fn first_budget_serves_hard_queries_without_a_write() {
 }
 
 #[test]
-fn hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write() {
+fn lowered_budget_serves_hard_queries_without_a_write() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
+        wait_until_green(&cluster).await;
+        let first_counts = get_budgets(&cluster).unwrap().list_counts;
+        let filter = Filter {
+            must_not: vec![Condition::HasId([PointId::Integer(0)].into())],
+            ..Filter::default()
+        };
+        search_with_filter(&cluster, generate_vector, SearchEffort::Default, 0, &filter).await;
+        calibrate_on_easy_queries(&cluster).await;
+        let count = publish_next_budget(&cluster).await;
+        assert!(
+            2 * count <= first_counts[0],
+            "{first_counts:?} became {count}"
+        );
+
+        let expected_results = search_hard_queries(&cluster, SearchEffort::Exact, 0).await;
+        let results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
+        let recall = compute_recall(&results, &expected_results);
+        assert!(recall >= 0.96, "recall@10 is {recall} with {count} lists");
+        let filtered_count = get_budgets(&cluster).unwrap().list_counts[1];
+        assert!(
+            filtered_count >= 48,
+            "easy filters lowered the budget to {filtered_count}"
+        );
+    });
+}
+
+#[test]
+fn budget_of_version_4_is_compensated_and_then_replaced_without_a_write() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::V4).await;
+        wait_until_green(&cluster).await;
+        calibrate_on_easy_queries(&cluster).await;
+        let lowered_count = publish_next_budget(&cluster).await;
+        let collection = cluster.get_collection(COLLECTION);
+        let [old_count, compensated_count] = [ClusterVersion::V4, ClusterVersion::V5]
+            .map(|version| collection.find_probe_list_count("", &Filter::default(), version));
+        assert_eq!(old_count, Some(lowered_count));
+        assert_eq!(compensated_count, Some(lowered_count * 5 / 2));
+
+        for host in cluster.list_hosts() {
+            host.update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V5);
+            host.restart_process();
+            wait_until(Duration::from_secs(60), || host.is_ready()).await;
+        }
+        let is_upgraded =
+            || cluster.get_host(0).load_map().unwrap().cluster_version == ClusterVersion::V5;
+        wait_until(Duration::from_secs(60), is_upgraded).await;
+        wait_until_green(&cluster).await;
+        let budgets = get_budgets(&cluster).unwrap();
+        assert!(
+            budgets.has_difficulty && budgets.list_counts[0] > lowered_count,
+            "{lowered_count} became {budgets:?}"
+        );
+    });
+}
+
+#[test]
+fn insufficient_budget_rises_by_a_bounded_factor_and_only_with_a_write() {
     check_budget_after_hard_queries(ClusterVersion::LATEST);
 }
 
@@ -198,7 +287,12 @@ fn check_budget_after_hard_queries(version: ClusterVersion) {
         wait_until(Duration::from_secs(120), || get_budgets(&cluster).is_some()).await;
         let max_count = get_budgets(&cluster).unwrap().list_counts[0];
         calibrate_on_easy_queries(&cluster).await;
-        let first_count = publish_next_budget(&cluster).await;
+        let mut first_count = publish_next_budget(&cluster).await;
+        if version >= ClusterVersion::V5 {
+            // No calibrated budget is too low for these queries.
+            first_count = 3;
+            set_unfiltered_budget(&cluster, first_count).await;
+        }
         let first_budgets = get_budgets(&cluster);
         let expected_results = search_hard_queries(&cluster, SearchEffort::Exact, 0).await;
         let first_results = search_hard_queries(&cluster, SearchEffort::Default, 0).await;
@@ -219,7 +313,7 @@ fn check_budget_after_hard_queries(version: ClusterVersion) {
         );
 
         let count = publish_next_budget(&cluster).await;
-        // `first_count` is at least the budget of stored vectors, and the largest is 6 times that.
+        // A calibrated `first_count` is at least the budget of stored vectors, and the largest is 6 times that.
         assert!(
             first_count < count && count <= max_count.min(6 * first_count),
             "{max_count} became {first_count}, and then {count}"

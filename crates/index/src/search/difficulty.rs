@@ -34,6 +34,9 @@ const ADDED_DISTORTION_FRACTION: f32 = 0.2;
 pub const RARE_TOPIC_DISTORTION_RATIOS: Range<f32> = 1.55..2.0;
 const MAX_RARE_TOPIC_FACTOR: f32 = 5.0;
 const RARE_TOPIC_FACTOR: f32 = 6.0;
+/// Below those ratios, the difficulty among clustered vectors grows with this power of the ratio, by a factor
+/// from 1 to about `RARE_TOPIC_FACTOR`. See `journal/bugs/search/recall-after-a-lowered-budget.md`.
+const DISTORTION_EXPONENT: i32 = 4;
 
 #[derive(Clone, Copy)]
 pub struct Difficulty {
@@ -50,6 +53,11 @@ pub fn get_min_difficulty(is_filtered: bool) -> f32 {
 }
 
 impl Codebook {
+    /// Whether this ranks by dot products with vectors of varying lengths, whose queries have no difficulty.
+    pub fn has_varying_lengths(&self) -> bool {
+        self.length_thresholds.len() > 1
+    }
+
     /// Whether the lists of a budgeted search depend on `compute_difficulty`. Release 0.4.0 lacks that
     /// rule, and the ranks of a dot product with vectors of varying lengths are no distances.
     pub(super) fn has_difficulty(&self, query: &Query, cluster_version: ClusterVersion) -> bool {
@@ -69,6 +77,10 @@ impl Codebook {
         Difficulty {
             factor: if is_rare_topic {
                 RARE_TOPIC_FACTOR * factor.max(1.0)
+            } else if (1.0..RARE_TOPIC_DISTORTION_RATIOS.start).contains(&ratio)
+                && self.has_clusters()
+            {
+                factor * ratio.powi(DISTORTION_EXPONENT)
             } else {
                 factor
             },

@@ -128,7 +128,7 @@ impl Codebook {
 
     pub(super) fn unpack_query(&self, plan: &ProbePlan) -> Query {
         let mut query = self.space.unpack_query(&plan.query);
-        query.has_similar_lengths = query.is_dot && self.length_thresholds.len() <= 1;
+        query.has_similar_lengths = query.is_dot && !self.has_varying_lengths();
         query
     }
 
