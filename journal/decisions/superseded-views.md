@@ -38,14 +38,15 @@ The first version expired the oldest view too whenever the sum exceeded the uppe
 
 It also polled for the expiry. Each poll counted as progress, so a read on a stalled disk was never hedged. `slow_read_is_hedged_only_if_it_makes_no_progress` caught that.
 
+With limits of 1/2 and 3/4 of the requests' share, the script's node of 384 MiB survived four of four runs, but peaked at 340 to 377 MiB. Freed views leave partly used slabs, and in the worst
+run 90 MiB stayed borrowed while no read held memory, presumably by background jobs. The limits are now 1/4 and 1/2, and writes wait while views have a part in a measured shortage. Four runs then peaked at 312 to 348 MiB.
+
 ## Costs and limits
 
-- A read that must restart after 30 s gets 429. In four runs of the script, 14 of 32 counts did, and 25 of 1,460 upserts met the backstop.
-- The margin is small: its node of 384 MiB peaked at 340 to 377 MiB. Freed views leave partly used slabs, and in the worst run 90 MiB stayed borrowed, presumably by background jobs.
-  With limits of 1/4 and 1/2 of the requests' share, and writes that wait during a shortage, four runs peaked at 312 to 348 MiB, and 23 of 33 counts got 429. That change is not merged.
+- A read that must restart after 30 s gets 429. In those four runs, 23 of 33 counts did, and none of the writes. One count there needs more than the limit.
 - Three nodes of a debug build took 1,378 to 1,465 µs of CPU time per search before, and 1,380 to 1,732 µs with a first version of this and of the charged send queues. An upsert of 10 points
-  took 7.8 to 9.1 ms, and then 8.4 to 9.8 ms. These were three runs each on a saturated machine, so a cost of about 10% is neither shown nor excluded.
+  took 7.8 to 9.1 ms, and then 8.4 to 9.8 ms. These were three runs each on a saturated machine, so a cost of up to 10% is neither shown nor excluded.
 - A written replica has a timer of 50 ms, and a read that waits sets one once.
 - A view is charged 50 to 100 ms after it was superseded.
-- Checkpoints and index builds are charged, but cannot expire. Only the backstop stops the writes beside them.
+- Checkpoints and index builds are charged, but cannot expire. Writes wait beside them only during a shortage of the leader or of a quorum.
 - Unmerged codes and bitsets are not compared.

@@ -28,10 +28,10 @@ const MAX_REPLICA_PART_COUNT: u64 = 42;
 const MAX_APPLIED_PART_COUNT: u64 = 46;
 /// Each `MemoryConsumer` may hold this much, and one part, whatever others have borrowed.
 const MIN_CONSUMER_BYTES: u64 = 8 << 20;
-/// What a replica with few points takes: its store, its Raft group, its tasks and its entries in the map.
-pub const MIN_REPLICA_BYTES: u64 = 112 << 10;
+/// What a replica with few points takes during a start: its store, its Raft group, its tasks and its entries in the map.
+pub const MIN_REPLICA_BYTES: u64 = 160 << 10;
 /// This much of the overhead of all replicas is part of the process, and no share pays for it.
-const FREE_OVERHEAD_BYTES: u64 = 8 << 20;
+const FREE_OVERHEAD_BYTES: u64 = 12 << 20;
 /// Less available memory than this, or than `MAX_SHORTAGE_BYTES`, is a shortage. Half of it is exhaustion.
 const SHORTAGE_PART_COUNT: u64 = 10;
 const MAX_SHORTAGE_BYTES: u64 = 512 << 20;
@@ -85,7 +85,7 @@ pub enum MemoryConsumer {
     SplitBacklogs,
     /// The frames that wait for the sockets of peers.
     SendQueues,
-    /// What reads and jobs keep of earlier states of replicas. `ViewPressure` replaces its limit.
+    /// What reads and jobs keep of earlier states of replicas.
     SupersededViews,
 }
 
@@ -397,6 +397,14 @@ impl MemoryAccount {
         .max(min_bytes)
     }
 
+    /// Whether writes must wait, because superseded views have a part in a measured shortage. Those of
+    /// checkpoints and index builds cannot expire.
+    pub fn has_view_shortage(&self) -> bool {
+        let consumer = MemoryConsumer::SupersededViews;
+        self.get_consumer_bytes(consumer) > self.get_consumer_limit_bytes(consumer)
+            && self.was_memory_short()
+    }
+
     /// Returns the pressure that `fraction` of the memory of all superseded views causes.
     pub fn get_view_pressure(&self, fraction: f64) -> ViewPressure {
         let view_bytes =
@@ -404,9 +412,9 @@ impl MemoryAccount {
         let quarter_bytes = self.get_max_share_bytes(MemoryShare::Requests) / 4;
         if view_bytes <= MIN_CONSUMER_BYTES.min(quarter_bytes) {
             ViewPressure::None
-        } else if view_bytes > 3 * quarter_bytes || self.is_exhausted() {
+        } else if view_bytes > 2 * quarter_bytes || self.is_exhausted() {
             ViewPressure::Severe
-        } else if view_bytes > 2 * quarter_bytes || self.was_memory_short() {
+        } else if view_bytes > quarter_bytes || self.was_memory_short() {
             ViewPressure::Moderate
         } else {
             ViewPressure::None

@@ -128,9 +128,11 @@ impl StorageContext {
         self.get_unflushed_bytes() + self.unsaved_table_bytes.load(Relaxed)
     }
 
-    /// Whether writes must wait for flushes. False if those lack disk space, and may not end.
+    /// Whether writes must wait for flushes, or for the jobs that hold views. False if those lack disk space, and may not end.
     pub fn has_flush_backlog(&self) -> bool {
-        self.memtable_budget.exceeds_admission_limit(0) && self.get_space_level() < SpaceLevel::Low
+        (self.memtable_budget.exceeds_admission_limit(0)
+            || self.runtime.get_memory_account().has_view_shortage())
+            && self.get_space_level() < SpaceLevel::Low
     }
 
     pub fn get_space_level(&self) -> SpaceLevel {

@@ -225,8 +225,11 @@ impl ReplicaStore {
     }
 
     /// Returns `None` while a write of `byte_count` bytes might wait for a flush after its commit,
-    /// which would block the shard's reads. A flush is then running.
+    /// which would block the shard's reads. A flush is then running. Also does during a view shortage.
     pub fn try_admit_write(&self, byte_count: u64) -> Option<WriteAdmission> {
+        if self.get_runtime().get_memory_account().has_view_shortage() {
+            return None;
+        }
         let mut state = self.replica.state.lock();
         let admission = state.memtable_usage.try_admit_write(byte_count);
         if admission.is_none() && state.memtable_usage.is_above_share() {

@@ -15,9 +15,12 @@
 
 The peaks include about 40 MiB of program text.
 
-**Fix.** A replica counts toward the points with 112 KiB, and 6 KiB per vector and index that has a row. The first 8 MiB of that are free:
+**Fix.** A replica counts toward the points with 160 KiB, and 6 KiB per vector and index that has a row. The first 12 MiB of that are free:
 a first version without them made the simulated nodes of 1 MiB refuse their collections and points. Before it commits a collection, the coordinator
 asks each node of the placement to reserve its replicas within the limit of the points, and answers 507 if one refuses.
+
+A charge of 112 KiB matched a running node, but left too little for a start: with 1,248 replicas, a node of 256 MiB then peaked at about 217 MiB. With
+160 KiB and 840 replicas, it peaked at 143 MiB, and at 177 MiB if each was a collection.
 
 A test of the charges alone would not do. A creation returns before its replicas are open, and concurrent ones would all pass. So a node counts
 a replica by its reservation, then by its map, and then by its charge.

@@ -12,5 +12,5 @@ unindexed field, and the kernel killed it within 8 s in 3 of 3 runs. It survived
 **Fix.** A superseded view owns a charge for what it does not share with its successor. If those charges exceed their memory, views expire, and
 their reads start again. The [decision](../../decisions/superseded-views.md) has the other designs and the costs.
 
-**Tests.** `superseded_view_is_charged_with_the_memory_that_its_drop_frees`, `slow_reads_beside_overwrites_restart_until_their_views_fit` and
-`memory/reads_beside_overwrites.py`.
+**Tests.** `superseded_view_is_charged_with_the_memory_that_its_drop_frees`, `slow_reads_beside_overwrites_restart_until_their_views_fit`,
+`writes_are_not_admitted_while_views_have_a_part_in_a_shortage` and `memory/reads_beside_overwrites.py`.

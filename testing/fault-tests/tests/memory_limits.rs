@@ -332,7 +332,7 @@ async fn upsert_values(host: &Host, keys: impl Iterator<Item = u64>) {
 
 #[test]
 fn slow_reads_beside_overwrites_restart_until_their_views_fit() {
-    const MEMORY_BYTES: u64 = 32 << 20;
+    const MEMORY_BYTES: u64 = 40 << 20;
     const POINT_COUNT: u64 = 10_000;
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, &[MEMORY_BYTES], 64 << 20).await;
@@ -383,7 +383,7 @@ fn collections_are_refused_once_their_replicas_do_not_fit_on_a_peer() {
             let cluster = start_cluster(&simulation, &[LARGE_BYTES, MEMORY_BYTES], 64 << 20).await;
             let (host, account) = (cluster.get_host(0), get_account(&cluster.get_host(1)));
             let create_collection = |index| {
-                let (name, request) = (format!("tenant{index}"), create_collection_request(36, 2));
+                let (name, request) = (format!("tenant{index}"), create_collection_request(28, 2));
                 host.run_request(async move |node| node.create_collection(&name, request).await)
             };
             let mut results = Vec::new();

@@ -533,3 +533,22 @@ fn superseded_view_is_charged_with_the_memory_that_its_drop_frees() {
         });
     }
 }
+
+#[test]
+fn writes_are_not_admitted_while_views_have_a_part_in_a_shortage() {
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        let store = create_stores_with_memory(&node, 128 << 20, 1, 1)
+            .await
+            .remove(0);
+        let account = store.get_runtime().get_memory_account();
+        let charge = account.charge_consumer(MemoryConsumer::SupersededViews, 20 << 20);
+        assert!(store.try_admit_write(0).is_some());
+        node.set_available_memory_bytes(15 << 20);
+        wait_for_background_work().await;
+        assert!(!account.is_exhausted());
+        assert!(store.try_admit_write(0).is_none());
+        drop(charge);
+        assert!(store.try_admit_write(0).is_some());
+    });
+}
