@@ -9,7 +9,8 @@ replay refused it. `Payload::parse_object` panics on such a payload, but the tes
 are not checked, because a changed limit would make an old archive unrestorable.
 
 **Nesting.** postcard has no limit on recursion, so an entry of one repeated byte overflowed the stack of its decoder, before any validation. The four fields through which a write or a
-filter contains itself now count their depth in a thread-local, and fail beyond 64 levels. Requests reach 32, plus the few that a coordinator adds. The limit applies to the messages of peers too.
+filter contains itself now count their depth in a thread-local, and fail beyond 256 levels. The first limit was 64, since a request reaches 32. An independent, model-run test then got 500 for a legal
+chain of 33 prefetches, each of which adds levels (`backups/prefetch_chain_exceeds_nesting_limit`). The limit applies to the messages of peers too.
 A deserializer that wraps postcard's would need no attribute on new recursive types, but has to forward every method of serde, for each component of each vector. It was not built.
 
 **Cost.** Each archived payload is parsed once more. Archives are not signed, so a writer of the store can still replace points. A segment is read and decoded whole, so a

@@ -6,8 +6,9 @@ use serde::{Deserialize, Deserializer, de::Error};
 
 use crate::limits;
 
-/// Leaves room for the filters and batches that a coordinator wraps around those of a request.
-pub const MAX_NESTING_DEPTH: usize = 2 * limits::FILTER_DEPTH.max;
+/// Leaves room for the filters and batches that a coordinator wraps around those of a request. Each
+/// prefetch of a chain adds up to three levels.
+pub const MAX_NESTING_DEPTH: usize = 2 * limits::FILTER_DEPTH.max + 3 * limits::PREFETCH_COUNT.max;
 
 thread_local! {
     static NESTING_DEPTH: Cell<usize> = const { Cell::new(0) };

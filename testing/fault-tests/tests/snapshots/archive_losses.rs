@@ -329,7 +329,7 @@ fn deeply_nested_archived_write_fails_the_restore_and_no_node() {
             let create_command = |_| [prefix, &level.repeat(1 << 20)].concat();
             fixture.forge_largest_segment(create_command).await;
             let result = restore_to_time(&fixture.cluster.get_host(1), Some(state.time)).await;
-            assert_error_contains(result, "nested over 64 levels");
+            assert_error_contains(result, "nested over 256 levels");
             assert!(fixture.cluster.list_hosts().iter().all(Host::is_ready));
         });
     }
