@@ -16,3 +16,7 @@ The scheduler starts its passes when the map shows a restore that has failed on 
 **Cost.** A verification, and `latest` from the store alone, list the archive once more. The loss of a chain's very last segments leaves no evidence. Damage that another cluster has found waits for the hourly pass.
 
 **Tests.** `latest_is_refused_after_a_missing_or_corrupt_segment`, `latest_is_refused_if_no_backup_follows_a_gap_in_all_shards`, `verification_finds_a_missing_segment` and `damage_that_a_restore_finds_starts_a_backup`.
+
+**A bug of that fix,** found by another independent test: after a return to old disks, `backup verify` and `latest --source-backup` reported a lost segment in an intact archive.
+A listing begins at its backup, so a history that forked earlier had no listed predecessor. A suspected loss is now checked against a listing of the whole chain. If the fork
+has expired, the refusal remains, and an explicit time works. `backups/other_history_counts_as_lost_segment` shows it.

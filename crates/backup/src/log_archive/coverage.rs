@@ -334,7 +334,7 @@ impl CoverageRequest<'_> {
                 .list_chain(archive_id, first_link, committed_id))
             .await?;
             // Each link has the spans of all histories, and those through each end that can be current.
-            let link_spans = Vec::from_iter(links.into_iter().map(|link| {
+            let mut link_spans = Vec::from_iter(links.into_iter().map(|link| {
                 let spans = chain.list_spans(link, self.time);
                 let splits =
                     (spans.iter()).filter_map(|span| Some((span.split?.0, span.window.end_time)));
@@ -359,6 +359,22 @@ impl CoverageRequest<'_> {
                 (shard, paths, spans)
             }));
             drop(chain);
+            // A history that forked before the listing's start looks like the successor of a lost segment.
+            if first_link.start_time > Duration::ZERO
+                && (link_spans.iter()).any(|(shard, ..)| shard.lost_window.is_some())
+            {
+                first_link.start_time = Duration::ZERO;
+                let chain = (self
+                    .repository
+                    .list_chain(archive_id, first_link, committed_id))
+                .await?;
+                for (shard, ..) in &mut link_spans {
+                    shard.lost_window = shard.lost_window.and_then(|window| {
+                        let end_time = chain.find_detached_time(window.start_time)?;
+                        Some(RestoreWindow { end_time, ..window })
+                    });
+                }
+            }
 
             let mut split_children = BTreeMap::new();
             let splits = link_spans.iter().flat_map(|(_, _, spans)| spans);
