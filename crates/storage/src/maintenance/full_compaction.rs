@@ -7,7 +7,7 @@ use std::{
 
 use liveshard_model::ContentHash;
 
-use super::compaction_plan::list_due_compactions;
+use super::compaction_plan::{list_due_compactions, sum_file_bytes};
 use crate::{ReplicaStore, records::RecordFile, replica::Replica};
 
 /// The progress of [`ReplicaStore::start_full_compaction`]. It keeps no file on disk.
@@ -31,8 +31,12 @@ impl ReplicaStore {
                 layout.collect_all_extents(&state.context.options);
             }
             (state.is_compaction_paused, state.is_compaction_due) = (false, true);
-            let files = state.view.iterate_logs().flat_map(|log| log.files.iter());
-            files.map(get_hash).collect()
+            let list_files = || state.view.iterate_logs().flat_map(|log| log.files.iter());
+            // The scheduler's delays would be most of the preparation of a small shard.
+            match sum_file_bytes(list_files()) < state.context.options.min_record_file_bytes {
+                true => BTreeSet::new(),
+                false => list_files().map(get_hash).collect(),
+            }
         });
         FullCompaction {
             replica: Arc::downgrade(&self.replica),
@@ -43,6 +47,7 @@ impl ReplicaStore {
 
 impl FullCompaction {
     /// Whether no initial file awaits a compaction, except suspects. The next checkpoint releases them.
+    /// Files below `StorageOptions::min_record_file_bytes` in total are not awaited.
     pub fn is_complete(&self) -> bool {
         let plans =
             (self.replica.upgrade()).map(|replica| replica.update_state(list_due_compactions));
