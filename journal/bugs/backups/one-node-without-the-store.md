@@ -17,3 +17,7 @@ If all nodes lack the mount when a backup is due, they cannot tell it from a new
 **Tests.** `one_node_without_the_store_stops_neither_backups_nor_the_archive` and `directory_that_is_unmounted_between_two_segments_causes_no_gap`.
 
 A second independent, model-run test later showed the unmounted directory on real processes: `status` reported a window that the store lacked.
+
+**Two nodes without the mount.** Another independent, model-run test unmounted the store on the first two of three nodes. The second took the delegated backups on its own
+disk, `status` was healthy, and `latest` in a standby had 0 of 400 points. Only the first node had checked its store. A delegate now checks too, and the first node continues
+on an empty store only if all of its up to three delegates find theirs empty. `backups/unmounted_delegate_archives_locally` shows it.

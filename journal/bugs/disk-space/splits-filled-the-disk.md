@@ -30,3 +30,7 @@ no longer cancel the split. A compaction may use the reserve because it frees it
 **Limit.** A node that restarts after the decision does not wait, because a client may need that replica. Its children list their parent's files until their compaction has ended.
 
 **Tests.** `split_is_decided_after_the_compaction_of_its_children` and `disk_space_is_granted_to_one_of_two_splits`.
+
+**A bug of that fix.** `guarantees_hold_during_splits`, which requests a move or a drop every 400 ms, completed one split instead of two in 180 s. Each move restarts the
+preparation on its target, and the wait for the compaction had probably made that longer than the time between two moves. A child with under 4 MiB of records now awaits
+no compaction. A larger split still waits for as long as moves keep coming.

@@ -43,6 +43,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PASS_INTERVAL: Duration = Duration::from_hours(1);
 const PASS_BACKOFF: Backoff = Backoff::new(POLL_INTERVAL, Duration::from_secs(60));
 const MAX_DELEGATE_COUNT: usize = 3;
+const EMPTY_STORE_TEXT: &str =
+    "The backup store of this peer has no backup, so it may not be mounted";
 const MAX_RECORDED_WINDOW_COUNT: usize = 32;
 
 /// Runs one pass of a collection's schedule. Afterwards a backup continues the current chains.
@@ -228,7 +230,8 @@ impl Scheduler {
             node_id > cluster.get_node_id() && cluster.is_node_reachable(node_id)
         });
         let node_ids = Vec::from_iter(node_ids.take(MAX_DELEGATE_COUNT));
-        if node_ids.is_empty() || !cluster.is_first_reachable_node(&map) {
+        let is_delegate = !cluster.is_first_reachable_node(&map);
+        if node_ids.is_empty() && !is_delegate {
             return None;
         }
         drop(map);
@@ -241,17 +244,24 @@ impl Scheduler {
         if store_result == Ok(true) {
             return None;
         }
-        tracing::warn!(error = ?store_result.err(), "this node cannot use the backup store, or finds no backup in it");
-        let mut result = None;
+        let empty_error = Error::Unavailable(EMPTY_STORE_TEXT.into());
+        let mut error = store_result.err().unwrap_or(empty_error.clone());
+        tracing::warn!(%error, "this node cannot use the backup store, or finds no backup in it");
+        if is_delegate {
+            return Some(Err(error));
+        }
         for node_id in node_ids {
             let response = repository
                 .call_without_timeout(node_id, &RunSchedule(id))
                 .await;
-            if result.insert(response.flatten()).is_ok() {
-                break;
+            match response.flatten() {
+                Ok(()) => return Some(Ok(())),
+                Err(other) if other != empty_error => error = other,
+                Err(_) => {}
             }
         }
-        result
+        // A store that is empty on all of these nodes is a new one.
+        (error != empty_error).then_some(Err(error))
     }
 
     /// `state` has all coverages.
