@@ -499,6 +499,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Under a prefix tokenizer, a phrase matched and deleted too many points](bugs/search/prefix-phrases.md)
 - [A datetime range without bounds matched no point through REST](bugs/search/range-without-bounds.md)
 - [Reads failed behind a long write](bugs/search/reads-behind-a-long-write.md)
+- [Harder queries had a recall of 0.92 to 0.95 after easy ones had lowered the probe budget](bugs/search/recall-after-a-lowered-budget.md)
 - [A distant query missed a cluster of almost equal vectors](bugs/search/recall-of-almost-equal-vectors.md)
 - [Error bounds were too narrow for a topic outside the projection](bugs/search/recall-of-correlated-tails.md)
 - [Probing converged although better rows were in other lists](bugs/search/recall-of-distant-queries.md)
@@ -513,6 +514,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A search saw a part of an atomic write](bugs/search/search-saw-part-of-a-write.md)
 - [A search misses a single close match beside real neighbors](bugs/search/single-close-match.md)
 - [Tokens depended on the build](bugs/search/tokens-depended-on-the-build.md)
+- [A filter without an index had a recall of 0.90 to 0.93 under a probe budget](bugs/search/unindexed-filter-recall.md)
 - [A cosine collection with zero vectors retrained after each failover](bugs/search/zero-vectors-counted-as-drift.md)
 
 ## bugs/security
