@@ -171,7 +171,9 @@ function describeProgress(overview) {
   });
   for (const { collection_name, shard_number, state, waits_for } of overview.splits) {
     const wait = waits_for ? `, and waits for ${waits_for}` : "";
-    sentences.push(`The split of ${collection_name} into ${shard_number} shards is ${state}${wait}.`);
+    sentences.push(
+      `The split of ${collection_name} into ${shard_number} shards is ${state}${wait}.`,
+    );
   }
   const { waitingCount, remainingBytes, bytesPerSecond } = estimateRemainder(overview);
   if (waitingCount > 0) sentences.push(`${formatCount(waitingCount, "transfer")} waiting.`);
