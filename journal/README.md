@@ -362,6 +362,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Hedges made a legal read exceed the memory limit per request](bugs/memory/hedged-read-memory.md)
 - [Idle connections ended a node far below `max_connections`](bugs/memory/idle-connection-memory.md)
 - [One write under a text index ended all replicas, and again at every start](bugs/memory/index-terms-exhausted-memory.md)
+- [A large deletion ends a full node (open)](bugs/memory/large-deletion-ends-a-full-node.md)
 - [Payload updates ended a node whose memory limit was lowered after its start](bugs/memory/lowered-memory-limit.md)
 - [The mean of large sparse vectors ended its coordinator](bugs/memory/mean-of-sparse-vectors.md)
 - [Steps with large texts ran one at a time](bugs/memory/measured-parsing-memory.md)
@@ -374,6 +375,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The points that a node had missed ended it after its return](bugs/memory/returning-node-memory.md)
 - [The send queues to slow peers were in no share](bugs/memory/send-queue-memory.md)
 - [A split by a large factor ended all nodes of its shard](bugs/memory/split-memory.md)
+- [Splits bypass the admission of replicas (open)](bugs/memory/splits-bypass-the-replica-admission.md)
 - [Custom stop words made a small request end a node](bugs/memory/stop-words-in-each-condition.md)
 - [A training ended a node, and again at every start](bugs/memory/training-exhausted-memory.md)
 - [Filling a new vector name ended the node](bugs/memory/vector-backfill-memory.md)

@@ -22,3 +22,7 @@ With the window alone, the deletions delayed the slowest search by 1.7 s, in one
 **Cost.** Throughput and latency were not measured. With a text index, a leader decodes each upsert once more. Reads can wait for two large writes of each queue.
 
 **Tests.** `log_holds_two_unapplied_writes_that_are_small_and_expensive` has seven kinds of write, and `concurrent_payload_updates_of_all_shards_stall_no_replica` the memtables. `deletion_passes_the_upserts_that_wait_for_a_flush` guards the second queue, and passed before.
+
+**What remains.** In an independent, model-run test on a busy machine, the price updates still timed out 14% and 17% of the searches in two of three runs. The stall follows the first
+19 updates, and its cause is not isolated. That test also found that deletions hang once another program has left 1 MiB on two of three disks: after 24,000 to 36,000 ids,
+and after 90,000 to 108,000 before the changes to the admission and the checkpoints.
