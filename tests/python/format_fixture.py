@@ -1,13 +1,33 @@
 """The layout of an unpacked fixture of the stored formats."""
 
+import shutil
+import struct
 import tarfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import httpx
 from dev_cluster import ARCHIVED_BASE_PORTS, BINARY_PATH, REPOSITORY_ROOT, DevCluster
 
 FIXTURE_DIRECTORY = REPOSITORY_ROOT / "tests/formats"
+WAL_BLOCK_BYTES = 4096
+# The checksum, the payload's size, the salt, the batch number and the first sequence.
+WAL_BATCH_HEADER = struct.Struct("<IIQQQ")
+
+
+def list_mirrored_batches(wal_content: bytes) -> list[slice]:
+    """Returns the byte range of each batch that precedes a copy with the inverted salt."""
+    ranges = []
+    for start in range(WAL_BLOCK_BYTES, len(wal_content), WAL_BLOCK_BYTES):
+        _, payload_bytes, salt, *position = WAL_BATCH_HEADER.unpack_from(wal_content, start)
+        end = start + WAL_BATCH_HEADER.size + payload_bytes
+        mirror_start = end + -end % WAL_BLOCK_BYTES
+        if mirror_start < len(wal_content):
+            _, *fields = WAL_BATCH_HEADER.unpack_from(wal_content, mirror_start)
+            if fields == [payload_bytes, salt ^ (2**64 - 1), *position]:
+                ranges.append(slice(start, end))
+    return ranges
 
 
 class FormatFixture:
@@ -39,6 +59,22 @@ class FormatFixture:
         response = http.get(f"{path}/snapshots/{snapshot['name']}").raise_for_status()
         self.archive_path.write_bytes(response.content)
         http.post(f"{path}/backups").raise_for_status()
+
+    def list_wal_paths(self) -> list[Path]:
+        return sorted(self.cluster.data_directory.glob("*/wal/*.log"))
+
+    @contextmanager
+    def roll_back_cluster(self) -> Iterator[None]:
+        """Returns all data directories to their state before the block. The store keeps its objects."""
+        data_directory, image_directory = self.cluster.data_directory, self.directory / "image"
+        self.cluster.kill_nodes()
+        shutil.copytree(data_directory, image_directory)
+        self.cluster.start_nodes()
+        yield
+        self.cluster.kill_nodes()
+        shutil.rmtree(data_directory)
+        image_directory.rename(data_directory)
+        self.cluster.start_nodes()
 
     def fill_directory(self, fill_cluster: Callable[["FormatFixture"], None]) -> None:
         self.cluster.base_port = ARCHIVED_BASE_PORTS[0]

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import httpx
 from dev_cluster import BINARY_PATH, REPOSITORY_ROOT, fetch_result, wait_until
-from format_fixture import FIXTURE_DIRECTORY, FormatFixture
+from format_fixture import FIXTURE_DIRECTORY, FormatFixture, list_mirrored_batches
 from hybrid_fixture import fill_hybrid_collection
 from qdrant_client import QdrantClient, models
 from reference import build_filter, build_match_filter
@@ -22,6 +22,10 @@ from reference import build_filter, build_match_filter
 # A collection has a codebook and a vector index from 2,000 vectors on.
 POINT_COUNT = 2050
 PAYLOAD_COUNT = 300
+# A write is deferred from an estimate of 100 ms, which 5,000 points reach.
+DEFERRED_POINT_COUNT = 6000
+# The end of a WAL record with the entry that releases a deferred write: its length and its tag.
+RELEASE_ENTRY_SUFFIX = b"\x01\x04"
 VECTORS = {
     "image": models.VectorParams(size=8, distance="Dot"),
     "size": models.VectorParams(size=2, distance="Euclid"),
@@ -37,9 +41,10 @@ CONDITIONS = [
     {"key": "uuid", "match": {"value": str(uuid.UUID(int=2))}},
     {"key": "text", "match": {"text": "wool"}},
 ]
-# The boot record is in shared memory. The two empty markers of a truncated WAL exist only until
-# a recovery ends, and no release reads the log that it exports to `orphaned/`.
-VOLATILE_MAGICS = {b"LVSBOOTR", b"LVSREJCT", b"LVSTRUNC", b"LVSLOGEX"}
+# The boot record is in shared memory. The markers exist only during a recovery or a forced removal.
+VOLATILE_MAGICS = {b"LVSBOOTR", b"LVSREJCT", b"LVSTRUNC", b"LSRECSRC", b"LSRGUARD"}
+# Only a replica in `orphaned/` has these: a list of Raft entries, and one of index ranges.
+ORPHAN_MAGICS = {b"LVSLOGEX", b"LVSLOGGP"}
 MAGIC_PATTERN = re.compile(rb'(?:magic:|MAGIC: [^=]*=) \*b"([^"]+)"')
 
 
@@ -72,6 +77,8 @@ def create_collections(client: QdrantClient) -> None:
     client.create_collection("events", models.VectorParams(size=2, distance="Manhattan"))
     events = [models.PointStruct(id=index, vector=[index, 1]) for index in range(300)]
     client.upsert("events", events)
+    for name in ("unreplicated", "restored_shard"):
+        client.create_collection(name, {}, shard_number=1, replication_factor=1)
     client.create_collection("deleted", {})
     client.upsert("deleted", [models.PointStruct(id=1, vector={})])
     client.delete_collection("deleted")
@@ -90,6 +97,21 @@ def apply_every_write(client: QdrantClient, revision: int) -> None:
     client.clear_payload("products", [first_id + 7])
     client.update_vectors("products", [models.PointVectors(id=first_id, vector={"size": [3, 4]})])
     client.delete_vectors("products", ["image"], [first_id + 10])
+
+
+def apply_deferred_writes(client: QdrantClient) -> None:
+    """The shard has one replica, so its WAL batches also have mirrors."""
+    ids = list(range(DEFERRED_POINT_COUNT))
+    client.upsert("unreplicated", [models.PointStruct(id=index, vector={}) for index in ids])
+    client.delete("unreplicated", ids[10:])
+    client.set_payload("unreplicated", {"integer": 3}, ids[:5])
+
+
+def restore_shard(http: httpx.Client, source_name: str, target_name: str) -> None:
+    path = f"/collections/{source_name}/shards/0/snapshots"
+    snapshot = http.post(path).raise_for_status().json()["result"]
+    body = {"location": str(http.base_url.join(f"{path}/{snapshot['name']}"))}
+    http.put(f"/collections/{target_name}/shards/0/snapshots/recover", json=body).raise_for_status()
 
 
 def describe_collection(reference: QdrantClient, http: httpx.Client, name: str) -> dict:
@@ -137,15 +159,22 @@ def fill_cluster(fixture: FormatFixture) -> None:
     fixture.save_collection(http, "products")
     saved_collection = describe_collection(reference, http, "products")
     interrupt_migration(fixture)
-    hybrid_collection = fill_hybrid_collection(http)
+    hybrid_collection = fill_hybrid_collection(fixture)
+    restored_points = [models.PointStruct(id=DEFERRED_POINT_COUNT, vector={})]
+    for target in (reference, client):
+        target.upsert("unreplicated", restored_points)
+    reference.upsert("restored_shard", restored_points)
+    restore_shard(http, "unreplicated", "restored_shard")
     for target in (reference, client):
         apply_every_write(target, 2)
+        apply_deferred_writes(target)
     expectations = {
         "aliases": [alias],
         "saved_collection": saved_collection,
         "hybrid_collection": hybrid_collection,
         "collections": {
-            name: describe_collection(reference, http, name) for name in ("products", "events")
+            name: describe_collection(reference, http, name)
+            for name in ("products", "events", "unreplicated", "restored_shard")
         },
     }
     fixture.expectations_path.write_text(json.dumps(expectations))
@@ -162,14 +191,25 @@ def interrupt_migration(fixture: FormatFixture) -> None:
 def require_every_format(directory: Path) -> None:
     content = b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
     for source_path in REPOSITORY_ROOT.glob("crates/*/src/**/*.rs"):
-        for magic in set(MAGIC_PATTERN.findall(source_path.read_bytes())) - VOLATILE_MAGICS:
+        magics = set(MAGIC_PATTERN.findall(source_path.read_bytes()))
+        for magic in magics - VOLATILE_MAGICS - ORPHAN_MAGICS:
             assert magic in content, f"no generated file has the format {magic} of {source_path}"
+
+
+def require_variants(fixture: FormatFixture) -> None:
+    """Checks the formats that have no magic number of their own."""
+    batches = []
+    for content in map(Path.read_bytes, fixture.list_wal_paths()):
+        batches += [content[byte_range] for byte_range in list_mirrored_batches(content)]
+    assert any(batch.endswith(RELEASE_ENTRY_SUFFIX) for batch in batches), "no write is deferred"
+    assert any(fixture.store_directory.rglob("*.resume_*")), "no segment marks a restart"
 
 
 def generate_fixture(directory: Path) -> Path:
     fixture = FormatFixture(directory)
     fixture.fill_directory(fill_cluster)
     require_every_format(directory)
+    require_variants(fixture)
     version = subprocess.check_output([BINARY_PATH, "--version"], text=True).split()[1]
     output_path = FIXTURE_DIRECTORY / f"{version}.tar.xz"
     fixture.write_archive(output_path)

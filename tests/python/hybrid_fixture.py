@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 
 import httpx
 from dev_cluster import fetch_result, wait_until
+from format_fixture import FormatFixture
 
 COLLECTION_PATH = "/collections/hybrid"
 DECADE_SECONDS = 3650 * 86_400
@@ -92,8 +93,9 @@ def record_reads(http: httpx.Client) -> list[dict]:
     return reads
 
 
-def fill_hybrid_collection(http: httpx.Client) -> dict:
-    """Returns the expectations. One time to restore is before the split, and one after it."""
+def fill_hybrid_collection(fixture: FormatFixture) -> dict:
+    """Returns the expectations, with times to restore around a split and in both histories of a fork."""
+    http = fixture.cluster.connect_http(0)
     dense = {"size": 2, "distance": "Dot"}
     params = {
         "vectors": {
@@ -119,7 +121,12 @@ def fill_hybrid_collection(http: httpx.Client) -> dict:
     wait_until(lambda: fetch_result(http, f"{COLLECTION_PATH}/split") is None)
     apply_writes(http, 40)
     restores.append(record_restore(http))
-    apply_writes(http, 60)
+    with fixture.roll_back_cluster():
+        apply_writes(http, 60)
+        restores.append(record_restore(http))
+    apply_writes(http, 80)
+    restores.append(record_restore(http))
+    apply_writes(http, 100)
     return {"reads": record_reads(http), "restores": restores}
 
 

@@ -11,13 +11,15 @@ from pathlib import Path
 import httpx
 import pytest
 from dev_cluster import BINARY_PATH, NODE_COUNT, TIMEOUT_SECONDS, fetch_result, wait_until
-from format_fixture import FIXTURE_DIRECTORY, FormatFixture
+from format_fixture import FIXTURE_DIRECTORY, FormatFixture, list_mirrored_batches
 
 NEWER_VERSION = 1000
 NEWER_VERSION_PATTERN = rf"format version is {NEWER_VERSION}, expected at most \d+; a newer"
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.iterdir())
 # Releases up to 0.3.0 lack the features of `hybrid_fixture.py`.
 HYBRID_FIXTURE_PATHS = FIXTURE_PATHS[3:]
+# Releases up to 0.4.0 write no WAL mirrors.
+MIRROR_FIXTURE_PATHS = FIXTURE_PATHS[4:]
 
 
 @pytest.fixture(name="fixture", params=FIXTURE_PATHS, ids=lambda path: path.name)
@@ -85,6 +87,24 @@ def test_data_directory_has_all_content(
     location = f"{fixture.cluster.get_url(0)}/collections/products/snapshots/{snapshot['name']}"
     http.put("/collections/copy/snapshots/recover", json={"location": location}).raise_for_status()
     assert_collection_equals(http, "copy", expected["saved_collection"])
+
+
+@pytest.mark.parametrize("fixture", MIRROR_FIXTURE_PATHS, ids=lambda path: path.name, indirect=True)
+def test_wal_mirrors_replace_destroyed_batches(fixture: FormatFixture, expected: dict) -> None:
+    destroyed_count = 0
+    for path in fixture.list_wal_paths():
+        content = bytearray(path.read_bytes())
+        for byte_range in list_mirrored_batches(content):
+            content[byte_range.stop - 1] ^= 0xFF
+            destroyed_count += 1
+        path.write_bytes(content)
+    assert destroyed_count > 0
+    fixture.cluster.start_nodes()
+    try:
+        collection = expected["collections"]["unreplicated"]
+        assert_collection_equals(fixture.cluster.connect_http(0), "unreplicated", collection)
+    finally:
+        fixture.cluster.stop_nodes()
 
 
 def test_archive_is_restored(fixture: FormatFixture, http: httpx.Client, expected: dict) -> None:
