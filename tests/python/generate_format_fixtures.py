@@ -41,7 +41,8 @@ CONDITIONS = [
     {"key": "uuid", "match": {"value": str(uuid.UUID(int=2))}},
     {"key": "text", "match": {"text": "wool"}},
 ]
-# The boot record is in shared memory. The markers exist only during a recovery or a forced removal.
+# The boot record is in shared memory. The markers exist only during a recovery or a forced removal,
+# and the content of the last two has golden bytes in the Rust tests.
 VOLATILE_MAGICS = {b"LVSBOOTR", b"LVSREJCT", b"LVSTRUNC", b"LSRECSRC", b"LSRGUARD"}
 # Only a replica in `orphaned/` has these: a list of Raft entries, and one of index ranges.
 ORPHAN_MAGICS = {b"LVSLOGEX", b"LVSLOGGP"}

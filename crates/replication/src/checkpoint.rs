@@ -235,3 +235,19 @@ pub(crate) async fn read_entries(
     };
     Ok(entries.into_iter().map(convert_entry).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No format fixture has version 3, which lasts only until the next checkpoint.
+    #[test]
+    fn unreleased_state_has_the_bytes_of_release_0_5_0() {
+        let content = b"LVSREPLS\x03\0\0\0\x02\x07\x03\x01\x01\0\0\0\0\0\
+            \x10\x81\xadlast_requests\x90\x10G\xe9\xa2";
+        let state = ReplicationState::from_bytes(content).unwrap();
+        assert!(state.is_unreleased);
+        assert_eq!(state.applied_id, LogId { term: 2, index: 7 });
+        assert_eq!(state.to_bytes(ClusterVersion::V5), &content[..]);
+    }
+}

@@ -386,3 +386,23 @@ pub(crate) async fn install_retired_copy(
     store_source(runtime.clone(), global_shard_id, None).await?;
     Ok(true)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No format fixture has this file, which exists only during a recovery.
+    #[test]
+    fn recovery_source_has_the_bytes_of_release_0_5_0() {
+        let content = b"LSRECSRC\x02\0\0\0\x02\x01\x03\x04\x05\x01\x06\xb5[tW";
+        let copy = RetiredCopy {
+            collection_id: CollectionId(2),
+            is_running_parent: true,
+            last_id: LogId { term: 3, index: 4 },
+            replica_id: ReplicaId(5),
+            unfinished_child_id: Some(ReplicaId(6)),
+        };
+        assert_eq!(SOURCE_FORMAT.encode_value(&copy), &content[..]);
+        assert!(SOURCE_FORMAT.decode_value::<RetiredCopy>(content).unwrap() == copy);
+    }
+}
