@@ -20,7 +20,7 @@ pub struct RecoverOptions {
 
 #[derive(clap::Subcommand)]
 enum Group {
-    /// Continue a shard from its most up-to-date survivor, or empty if it has none
+    /// Continue a shard from its most up-to-date survivor, or else from a former replica, or empty
     Shard {
         collection: String,
         shard_id: u32,
