@@ -47,3 +47,17 @@ An `EncodedVector` is opaque to the log. `StoredListId` marks the fixed-width la
 
 The private request structs of peer calls have no golden bytes. The rolling upgrade test covers those that its load uses, and
 they can be deleted when the minimum cluster version rises.
+
+## The fixture of 0.5.0
+
+Most formats of cluster version 5 have no magic number of their own, so the generator's search for magic numbers missed them. It now causes a deferred write on an only replica,
+a restart, a return to disk images and a shard restore, and checks for a mirrored release entry and a `resume` segment.
+
+`test_wal_mirrors_replace_destroyed_batches` damages the first copy of each mirrored batch. With both copies damaged, the cluster did not start. The restores of both histories
+also passed with the clock 30 days ahead.
+
+| Not in the fixture | Why | Covered by |
+| --- | --- | --- |
+| A checkpoint at an unreleased deferred write, the source of a recovery, the guard of a removal, an `Undated` stamp | Each needs a race or a fault | Golden bytes |
+| The log of an orphan, and its gaps | They need a recovery, and an unreadable entry | Nothing frozen. They are lists of Raft entries and of index ranges |
+| `has_difficulty` of a probe budget | It needs a million vectors on three nodes | Nothing frozen. It is stored by name |

@@ -1,6 +1,6 @@
 # A minority acknowledged writes for two seconds
 
-**Found by** a model-run comparison of the documents with the brief, which says that the minority side of a split refuses writes.
+**Found by** a model-run comparison of the documents with the requirements, which say that the minority side of a split refuses writes.
 
 **How it showed.** Two of five nodes held a shard's quorum. Writes that began up to 1.9 s after their isolation got 200. They were
 durable. A minority with a metadata quorum likewise created collections.

@@ -49,7 +49,7 @@ replicas defer drops and make a shard `Degraded`, but count as voters.
 
 ## Regression: a corrupt replica counted as intact
 
-**Found by** the same tester, by reading.
+**Found by** the same test, by reading.
 
 **Cause.** In cluster version 3, a corrupt replica is operational. Two checks used that property to decide that a
 node's own files are dispensable: the rejoin after WAL corruption, and the early deletion of `outdated/`.
