@@ -23,7 +23,10 @@ from harness.scenario import ExitStatus
 DIRECTORY = Path(__file__).absolute().parent
 SCRIPT_NAMES_BY_TITLE = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
 SCRIPT_NAMES = [name for names in SCRIPT_NAMES_BY_TITLE.values() for name in names]
-FIXED_SCRIPT_NAMES = tomllib.loads((DIRECTORY / "fixed_bugs.toml").read_text())["scripts"]
+FIXED_SCRIPT_NAMES, DETERMINISTIC_SCRIPT_NAMES = (
+    tomllib.loads((DIRECTORY / name).read_text())["scripts"]
+    for name in ["fixed_bugs.toml", "deterministic_scripts.toml"]
+)
 # A node's thread count grows with its CPUs, and unpinned clusters can exhaust `pid_max`.
 CPUS_PER_SCRIPT = 4
 JOB_COUNT = max(len(os.sched_getaffinity(0)) // 2, 1)
@@ -58,7 +61,7 @@ def run_script(name: str, cpu_ids: list[int]) -> ScriptResult:
 
 def run_script_until_triggered(name: str, cpu_ids: list[int]) -> ScriptResult:
     """Repeats a setup that missed the race that it needs. A verdict or a timeout is final."""
-    for _ in range(MAX_SETUP_ATTEMPT_COUNT):
+    for _ in range(1 if name in DETERMINISTIC_SCRIPT_NAMES else MAX_SETUP_ATTEMPT_COUNT):
         result = run_script(name, cpu_ids)
         if result.exit_status != ExitStatus.SETUP_FAILED:
             break
@@ -92,13 +95,16 @@ def run_selected_scripts(request: pytest.FixtureRequest) -> dict[str, ScriptResu
         return dict(zip(names, executor.map(run_job, names), strict=True))
 
 
-# Not strict, because a race does not show in every run.
-EXPECTED_FAILURE = pytest.mark.xfail(raises=AssertionError, strict=False, reason="known issue")
+def mark_expected_failure(name: str) -> object:
+    """A race does not show in every run, so only a deterministic script must fail."""
+    is_strict = name in DETERMINISTIC_SCRIPT_NAMES
+    mark = pytest.mark.xfail(raises=AssertionError, strict=is_strict, reason="known issue")
+    return pytest.param(name, marks=mark)
 
 
 @pytest.mark.parametrize(
     "script_name",
-    [pytest.param(name, marks=EXPECTED_FAILURE) for name in SCRIPT_NAMES] + FIXED_SCRIPT_NAMES,
+    [mark_expected_failure(name) for name in SCRIPT_NAMES] + FIXED_SCRIPT_NAMES,
 )
 def test_bug_is_absent(results: dict[str, ScriptResult], script_name: str) -> None:
     result = results[script_name]
@@ -114,5 +120,5 @@ def test_manual_describes_each_bug() -> None:
 
 
 def test_each_script_exists() -> None:
-    names = SCRIPT_NAMES + FIXED_SCRIPT_NAMES
+    names = SCRIPT_NAMES + FIXED_SCRIPT_NAMES + DETERMINISTIC_SCRIPT_NAMES
     assert [name for name in names if not (DIRECTORY / f"{name}.py").exists()] == []

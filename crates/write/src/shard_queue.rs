@@ -300,7 +300,8 @@ mod tests {
 
     #[test]
     fn standing_backlog_does_not_raise_the_base_latency() {
-        for service_ms in [20, 300] {
+        // The window can double once before the first slow write ends.
+        for (service_ms, max_count) in [(20, 24), (300, 4)] {
             run_simulation(1, async |_| {
                 let (queue, server) = (ShardQueue::default(), tokio::sync::Mutex::new(()));
                 let commit_write = async || {
@@ -311,6 +312,8 @@ mod tests {
                 // The minimum window holds two writes.
                 let base_ms = queue.state.lock().base_latency.as_millis() as u64;
                 assert!(base_ms <= 2 * service_ms, "{base_ms} ms at {service_ms} ms");
+                let count = run_writers(&queue, Duration::from_secs(10), commit_write).await;
+                assert!(count <= max_count, "{count} writes of {service_ms} ms");
             });
         }
     }

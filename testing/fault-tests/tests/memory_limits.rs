@@ -332,7 +332,7 @@ async fn upsert_values(host: &Host, keys: impl Iterator<Item = u64>) {
 
 #[test]
 fn slow_reads_beside_overwrites_restart_until_their_views_fit() {
-    const MEMORY_BYTES: u64 = 40 << 20;
+    const MEMORY_BYTES: u64 = 32 << 20;
     const POINT_COUNT: u64 = 10_000;
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, &[MEMORY_BYTES], 64 << 20).await;

@@ -6,7 +6,7 @@ A script passes its scenario to `run_scenario`, and is started from the parent d
 
 from .client import NO_RESPONSE, VECTOR_CONFIG, JsonValue
 from .cluster import Cluster
-from .disks import block_directory, mount_ext4, mount_tmpfs, overwrite_bytes
+from .disks import block_directory, freeze_file_system, mount_ext4, mount_tmpfs, overwrite_bytes
 from .memory import get_memory_mib, limit_memory
 from .network import PEER_PORT, drop_packets, heal_network, split_network
 from .node import Node
@@ -26,6 +26,7 @@ __all__ = [
     "SetupError",
     "block_directory",
     "drop_packets",
+    "freeze_file_system",
     "get_memory_mib",
     "get_release_binary",
     "heal_network",

@@ -1,6 +1,8 @@
 """Small file systems and storage faults."""
 
 import ctypes
+import fcntl
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -9,6 +11,7 @@ from .cluster import Cluster
 from .programs import run_program
 
 MNT_DETACH = 2
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 
 
 def mount_ext4(cluster: Cluster, directory: Path, size_mib: int) -> None:
@@ -40,6 +43,19 @@ def block_directory(path: Path) -> Iterator[None]:
             yield
     finally:
         libc.umount2(bytes(path), MNT_DETACH)
+
+
+@contextmanager
+def freeze_file_system(mount_point: Path) -> Iterator[None]:
+    """Blocks all writes to the file system of `mount_ext4`."""
+    assert mount_point.is_mount(), f"{mount_point} is no mount point"
+    descriptor = os.open(mount_point, os.O_RDONLY)
+    try:
+        fcntl.ioctl(descriptor, FIFREEZE)
+        yield
+    finally:
+        fcntl.ioctl(descriptor, FITHAW)
+        os.close(descriptor)
 
 
 def overwrite_bytes(path: Path, offset: int, content: bytes = b"corrupt") -> None:

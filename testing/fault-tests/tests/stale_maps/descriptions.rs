@@ -165,6 +165,11 @@ fn concurrent_removals_leave_no_node_majority_with_outdated_parameters() {
 }
 
 #[test]
+fn concurrent_removals_create_no_tie() {
+    check_description_after_removals(11, true);
+}
+
+#[test]
 fn tie_after_a_removal_acknowledges_no_parameter_update() {
     check_description_after_removals(11, false);
 }
