@@ -142,6 +142,8 @@ impl Cluster {
             expected_version: record.version,
             restrictions,
         };
+        let runtime = &self.membership.runtime;
+        runtime.pass_failpoint("cluster.submit_restrictions").await;
         let outcome = self.client.submit_command(command).await?;
         wait_for_map(&mut maps, |map| map.version >= outcome.version).await;
         outcome.result?;

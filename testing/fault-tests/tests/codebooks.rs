@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_fault_tests::{TestCluster, create_collection_request};
+use liveshard_fault_tests::{TestCluster, Workload, create_collection_request};
 use liveshard_index::{Codebook, InlineRunner, TrainingSample, train_split_codebook};
 use liveshard_model::{
     ClusterVersion, ContentHash, CreateCollection, Distance, Payload, Point, PointId, QueryRequest,
@@ -357,6 +357,33 @@ fn training_with_little_memory_uses_a_smaller_sample_and_keeps_the_recall() {
         reduced_bytes < full_bytes / 10 * 9,
         "the codebook has {reduced_bytes} bytes, and {full_bytes} with a full sample"
     );
+}
+
+#[test]
+#[should_panic(expected = "all replicas encode their vectors at once")]
+fn retraining_leaves_one_replica_with_a_single_codebook() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, COLLECTION, 1, 3).await;
+        let hold_failpoints = |name| {
+            let hosts = cluster.list_hosts().into_iter();
+            Vec::from_iter(hosts.map(|host| host.machine.get_failpoints().hold_failpoint(name)))
+        };
+        workload.load_static_points(POINT_COUNT).await;
+        sleep(Duration::from_secs(30)).await;
+        let old_hash = get_codebook_hash(&cluster);
+        let publications = hold_failpoints("node.publish_codebook");
+        workload.load_static_points(3 * POINT_COUNT).await;
+        sleep(Duration::from_secs(30)).await;
+        let encodings = hold_failpoints("storage.index_vectors");
+        drop(publications);
+        sleep(Duration::from_secs(30)).await;
+        assert_ne!(get_codebook_hash(&cluster), old_hash);
+        assert!(
+            encodings.iter().any(|hold| hold.get_hit_count() == 0),
+            "all replicas encode their vectors at once"
+        );
+    });
 }
 
 #[test]

@@ -124,6 +124,16 @@ fn update_of_a_deleted_id_fails_after_too_many_filters_for_a_dry_run() {
 }
 
 #[test]
+#[should_panic(expected = "may have been applied")]
+fn failed_batch_with_over_100_filters_changes_nothing() {
+    run_simulation(2, async |simulation| {
+        let mut operations = vec![delete_matches(match_ids(&[5])); 101];
+        operations.push(update_vector(5));
+        get_atomic_error(&start_host(&simulation).await, operations).await;
+    });
+}
+
+#[test]
 fn later_operation_beyond_a_payload_limit_changes_nothing() {
     run_simulation(3, async |simulation| {
         let host = start_host(&simulation).await;

@@ -10,7 +10,7 @@ use liveshard_fault_tests::{
 };
 use liveshard_history::Write;
 use liveshard_model::*;
-use liveshard_simulator::{Simulation, run_simulation, wait_until};
+use liveshard_simulator::{DiskOperation, Simulation, run_simulation, wait_until};
 use liveshard_storage::StorageOptions;
 use tokio::time::{Duration, Instant, sleep, sleep_until, timeout};
 
@@ -171,6 +171,22 @@ fn write_overload_ends_with_its_cause_although_clients_disconnect() {
         let ((_, responses), ()) =
             join(send_burst_and_normal_load, assert_fast_reads(&cluster, 90)).await;
         assert_successes((responses.iter()).filter(|response| response.send_time.as_secs() >= 5));
+    });
+}
+
+#[test]
+#[should_panic(expected = "neither applied nor refused")]
+fn first_writes_of_an_overload_get_a_response_before_the_client_timeout() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let capacity = measure_capacity(&cluster).await;
+        let mut responses = send_writes(&cluster, 5.0 * capacity, 10).await;
+        responses.retain(|response| response.result.is_none() && response.send_time.as_secs() < 2);
+        assert!(
+            responses.is_empty(),
+            "{} writes were neither applied nor refused within {CLIENT_TIMEOUT:?}",
+            responses.len()
+        );
     });
 }
 
@@ -452,6 +468,37 @@ fn updates_and_new_indexes_omit_the_terms_that_exceed_the_memory() {
             let count =
                 host.run_request(async |node| node.count_points(NAME, condition.into()).await);
             assert_eq!(count.await, Ok(POINT_COUNT));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "with 30 values per point")]
+fn indexed_filter_reads_no_payload_at_the_memory_limit() {
+    // The index of one value per point fits in the memory.
+    for value_count in [1, 30] {
+        run_simulation(1, async |simulation| {
+            let cluster = start_small_hosts(&simulation, &[SMALL_MEMORY_BYTES]).await;
+            let host = cluster.get_host(0);
+            for key in (0..6_000).step_by(100) {
+                (upsert_values(&host, key..key + 100, value_count).await).unwrap();
+            }
+            create_value_index(&host).await;
+            sleep(Duration::from_secs(30)).await;
+            let get_read_bytes = || host.machine.get_disk().get_byte_count(DiskOperation::Read);
+            let initial_bytes = get_read_bytes();
+            let condition = Condition::Field {
+                key: "values".parse().unwrap(),
+                predicate: Predicate::MatchAny([MatchValue::Integer(0)].into()),
+            };
+            let count =
+                host.run_request(async |node| node.count_points(NAME, condition.into()).await);
+            assert_eq!(count.await, Ok(1));
+            let read_bytes = get_read_bytes() - initial_bytes;
+            assert!(
+                read_bytes < 10_000,
+                "a count has read {read_bytes} bytes with {value_count} values per point"
+            );
         });
     }
 }

@@ -4,9 +4,10 @@ use std::{ops::Range, time::Duration};
 
 use liveshard_fault_tests::{TestCluster, create_collection_request};
 use liveshard_model::{
-    ClusterVersion, CollectionStatus, Condition, CreateCollection, Distance, Filter, Payload,
-    Point, PointChange, PointId, PointSelector, ProbeBudget, ProbeRound, QueryRequest, QueryTarget,
-    SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams, WriteRequest,
+    ClusterVersion, CollectionStatus, Condition, CreateCollection, Distance, Filter, MatchValue,
+    Payload, Point, PointChange, PointId, PointSelector, Predicate, ProbeBudget, ProbeRound,
+    QueryRequest, QueryTarget, SearchEffort, Service, Vector, VectorInput, VectorName,
+    VectorParams, WriteRequest,
 };
 use liveshard_shard_map::ProbeBudgets;
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
@@ -186,15 +187,27 @@ async fn publish_next_budget(cluster: &TestCluster) -> u32 {
     get_budgets(cluster).unwrap().list_counts[0]
 }
 
-async fn set_unfiltered_budget(cluster: &TestCluster, list_count: u32) {
+async fn set_budgets(cluster: &TestCluster, update_list_counts: impl FnOnce(&mut [u32])) {
     let mut budgets = get_budgets(cluster).unwrap();
-    budgets.list_counts[0] = list_count;
+    update_list_counts(&mut budgets.list_counts);
     let command = (cluster.get_collection(COLLECTION)).build_budget_command("", Some(budgets));
     let host = cluster.get_host(0);
     let request =
         host.run_request(async |node| node.get_cluster().unwrap().submit_command(command).await);
     request.await.unwrap();
     sleep(Duration::from_secs(1)).await;
+}
+
+async fn upgrade_to_version_5(cluster: &TestCluster) {
+    for host in cluster.list_hosts() {
+        host.update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V5);
+        host.restart_process();
+        wait_until(Duration::from_secs(60), || host.is_ready()).await;
+    }
+    let is_upgraded =
+        || cluster.get_host(0).load_map().unwrap().cluster_version == ClusterVersion::V5;
+    wait_until(Duration::from_secs(60), is_upgraded).await;
+    wait_until_green(cluster).await;
 }
 
 #[test]
@@ -254,15 +267,7 @@ fn budget_of_version_4_is_compensated_and_then_replaced_without_a_write() {
         assert_eq!(old_count, Some(lowered_count));
         assert_eq!(compensated_count, Some(lowered_count * 5 / 2));
 
-        for host in cluster.list_hosts() {
-            host.update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V5);
-            host.restart_process();
-            wait_until(Duration::from_secs(60), || host.is_ready()).await;
-        }
-        let is_upgraded =
-            || cluster.get_host(0).load_map().unwrap().cluster_version == ClusterVersion::V5;
-        wait_until(Duration::from_secs(60), is_upgraded).await;
-        wait_until_green(&cluster).await;
+        upgrade_to_version_5(&cluster).await;
         let budgets = get_budgets(&cluster).unwrap();
         assert!(
             budgets.has_difficulty && budgets.list_counts[0] > lowered_count,
@@ -291,7 +296,7 @@ fn check_budget_after_hard_queries(version: ClusterVersion) {
         if version >= ClusterVersion::V5 {
             // No calibrated budget is too low for these queries.
             first_count = 3;
-            set_unfiltered_budget(&cluster, first_count).await;
+            set_budgets(&cluster, |counts| counts[0] = first_count).await;
         }
         let first_budgets = get_budgets(&cluster);
         let expected_results = search_hard_queries(&cluster, SearchEffort::Exact, 0).await;
@@ -387,6 +392,84 @@ fn results_do_not_change_after_the_write_that_publishes_a_budget() {
         assert_eq!(
             search_hard_queries(&cluster, SearchEffort::Default, 0).await,
             results
+        );
+    });
+}
+
+/// See `journal/bugs/upgrades/pages-at-a-version-rise.md`.
+async fn assert_stable_pages(cluster: &TestCluster, event: impl Future<Output = ()>) {
+    let fetch_pages = async || {
+        let mut pages = Vec::new();
+        for index in 0..QUERY_COUNT {
+            let target = QueryTarget::Nearest(VectorInput::Vector(generate_hard_query(index)));
+            let request = QueryRequest {
+                offset: 90,
+                ..QueryRequest::new(target, 10)
+            };
+            let host = cluster.get_host(0);
+            let response =
+                host.run_request(async |node| node.query_points(COLLECTION, vec![request]).await);
+            let hits = response.await.unwrap().remove(0);
+            pages.push(Vec::from_iter(hits.iter().map(|hit| hit.record.id)));
+        }
+        pages
+    };
+    let first_pages = fetch_pages().await;
+    event.await;
+    let changed_count = (fetch_pages().await.iter().zip(&first_pages))
+        .filter(|(page, first_page)| page != first_page)
+        .count();
+    assert!(
+        changed_count == 0,
+        "{changed_count} pages have shifted without a write"
+    );
+}
+
+#[test]
+#[should_panic(expected = "pages have shifted")]
+fn pages_are_stable_while_the_collection_is_yellow() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
+        assert_stable_pages(&cluster, wait_until_green(&cluster)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "pages have shifted")]
+fn pages_are_stable_when_the_cluster_version_rises() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::V4).await;
+        wait_until_green(&cluster).await;
+        assert_stable_pages(&cluster, upgrade_to_version_5(&cluster)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the estimate omits the filter")]
+fn estimated_recall_covers_filters_without_an_index() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, ClusterVersion::LATEST).await;
+        wait_until_green(&cluster).await;
+        let filter = Filter {
+            must_not: vec![Condition::Field {
+                key: "category".parse().unwrap(),
+                predicate: Predicate::MatchAny([MatchValue::Integer(1)].into()),
+            }],
+            ..Filter::default()
+        };
+        let search = |effort| search_with_filter(&cluster, generate_hard_query, effort, 0, &filter);
+        let expected_results = search(SearchEffort::Exact).await;
+        // The calibrated budget is sufficient for these queries.
+        set_budgets(&cluster, |counts| counts.fill(1)).await;
+        let mut recall = 0.0;
+        for _ in 0..3 {
+            recall = compute_recall(&search(SearchEffort::Default).await, &expected_results);
+            sleep(CALIBRATION_INTERVAL).await;
+        }
+        let estimate = get_estimated_recall(&cluster).await;
+        assert!(
+            estimate < recall + 0.01,
+            "the estimate omits the filter: {estimate} for a recall of {recall}"
         );
     });
 }

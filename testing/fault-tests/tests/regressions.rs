@@ -307,6 +307,25 @@ fn repaired_disk_is_accepted_after_a_power_loss_of_its_observer() {
     }
 }
 
+/// The witness has not saved its stamps since the old disk caught up.
+#[test]
+#[should_panic(expected = "does not serve within 5s of a reboot")]
+fn repaired_disk_is_accepted_after_a_power_loss_during_the_save_of_its_witness() {
+    run_simulation(1, async |simulation| {
+        let (cluster, _, hosts) = hide_rollback(&simulation).await;
+        let save =
+            (hosts[1].machine.get_failpoints()).hold_failpoint("replication.save_watermarks");
+        simulation.get_network().heal_partitions();
+        sleep(Duration::from_secs(5)).await;
+        let workload = Workload::create_collection(&cluster, "single", 8, 1).await;
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        drop(save);
+        hosts.iter().for_each(Host::restart_process);
+        sleep(RECOVERY_TIMEOUT).await;
+        check_service_returns(&workload, &hosts[0]).await;
+    });
+}
+
 #[test]
 fn isolated_sole_voter_with_an_old_disk_serves_no_read() {
     run_simulation(1, async |simulation| {

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use liveshard_api::ServerOptions;
+use liveshard_model::Error;
 use prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, MethodDescriptor};
 use qdrant_client::qdrant::{CountPoints, CountPointsBuilder};
@@ -16,6 +17,8 @@ use crate::harness::{Harness, assert_status};
 
 const SECRET: &str = "secret";
 const TEST_TIMEOUT: Duration = Duration::from_mins(1);
+/// An anonymous connection is protected only in its first second.
+const EVICTION_DELAY: Duration = Duration::from_millis(1_100);
 
 /// The requirement, the method and the path of each route.
 const ROUTES: &str = include_str!("route_access.txt");
@@ -253,8 +256,8 @@ async fn body_counts_as_in_flight_during_the_check_of_its_token() {
     small_call.await.unwrap().unwrap();
 }
 
-#[tokio::test]
-async fn checked_token_protects_its_connection_from_eviction() {
+/// Returns a server whose only connection has passed the check of `create_revocable_token`.
+async fn occupy_only_connection() -> Harness {
     let harness = add_secret_and_start(ServerOptions {
         max_connections: 1.try_into().unwrap(),
         ..ServerOptions::default()
@@ -262,8 +265,27 @@ async fn checked_token_protects_its_connection_from_eviction() {
     .await;
     let request = build_count_request("c", &create_revocable_token());
     harness.points.clone().count(request).await.unwrap();
-    // An anonymous connection is protected only in its first second.
-    sleep(Duration::from_millis(1_100)).await;
+    harness
+}
+
+#[tokio::test]
+#[should_panic(expected = "a revoked token keeps its connection")]
+async fn revoked_token_no_longer_protects_its_connection_from_eviction() {
+    let harness = occupy_only_connection().await;
+    *harness.service.error.lock() = Some(Error::NotFound("no collection `c`".into()));
+    let request = build_count_request("c", &create_revocable_token());
+    let result = harness.points.clone().count(request).await;
+    assert_status(result, Code::Unauthenticated, "`value_exists`");
+    *harness.service.error.lock() = None;
+    sleep(EVICTION_DELAY).await;
+    let (status, text) = fetch_response(&harness, "GET /collections", json!({}), "writer").await;
+    assert_eq!(status, 200, "a revoked token keeps its connection: {text}");
+}
+
+#[tokio::test]
+async fn checked_token_protects_its_connection_from_eviction() {
+    let harness = occupy_only_connection().await;
+    sleep(EVICTION_DELAY).await;
     let (status, text) = fetch_response(&harness, "GET /collections", json!({}), "writer").await;
     assert!(
         status == 429 && text.contains("--max-connections"),

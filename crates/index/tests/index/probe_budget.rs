@@ -1,7 +1,7 @@
 //! Searches with the probe budget of a large collection.
 
 use liveshard_index::{CandidateRequest, choose_next_round, get_row_as_id, try_find_candidates};
-use liveshard_model::{ProbeBudget, ProbeRound, SearchEffort};
+use liveshard_model::{ClusterVersion, ProbeBudget, ProbeRound, SearchEffort};
 
 use super::fixture::{Fixture, create_request};
 use super::replicas::Replica;
@@ -56,12 +56,28 @@ fn one_budget_serves_each_filter_limit_and_node_count() {
 /// A filter without an index takes its hits from such a ranking, at any position.
 #[test]
 fn deep_ranking_contains_its_last_rows() {
+    check_deep_ranking(ClusterVersion::LATEST);
+}
+
+/// Version 4 keeps the rules of release 0.4.0, so that all replicas return the same hits.
+#[test]
+#[should_panic(expected = "rows have a recall of")]
+fn deep_ranking_contains_its_last_rows_at_version_4() {
+    check_deep_ranking(ClusterVersion::V4);
+}
+
+fn check_deep_ranking(cluster_version: ClusterVersion) {
     const LIMIT: usize = 1_000;
     const TAIL_LEN: usize = 100;
     let dataset = generate_dataset(Distribution::Clustered, Distance::Cosine, 90_000, 32);
     let fixture = Fixture::new(dataset, 90_000);
     let effort = create_effort(8, ProbeRound::All);
-    let results = fixture.search_queries(&fixture.all_ids, LIMIT, effort);
+    let requests = (fixture.dataset.queries.iter()).map(|query| CandidateRequest {
+        effort,
+        cluster_version,
+        ..create_request(query, LIMIT)
+    });
+    let results = fixture.run_searches(requests, &fixture.all_ids);
     let [head_count, total_count] = [LIMIT - TAIL_LEN, LIMIT]
         .map(|limit| limit as f64 * fixture.compute_recall(&results, &fixture.all_ids, limit));
     let recall = (total_count - head_count) / TAIL_LEN as f64;

@@ -181,6 +181,68 @@ fn split_and_rebuild_finish_when_a_node_dies_at_any_step() {
 }
 
 #[test]
+#[should_panic(expected = "the split waits for")]
+fn split_is_decided_beside_an_unreachable_replica() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [_, follower] = scenario.get_replica_hosts();
+        follower.machine.kill_process();
+        start_split(scenario, 2).await;
+        sleep_seconds(60.0).await;
+        if !is_switched(scenario) {
+            let reason = describe_split(scenario).await.waits_for;
+            panic!("the split waits for {reason:?}");
+        }
+        follower.restart_process();
+    });
+}
+
+/// The hold of `split.fork_parent` stands for the duration of the derivation of a large child.
+#[test]
+#[should_panic(expected = "the children are unavailable")]
+fn children_serve_after_a_restart_of_most_nodes_just_after_the_cutover() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [leader, first, second] = scenario.get_replica_hosts();
+        let save = start_and_hold(scenario, 2, "split.finish_child").await;
+        wait_for_condition(|| is_switched(scenario)).await;
+        let fork = Probe::hold_on_hosts([&first, &second], "split.fork_parent");
+        first.restart_process();
+        second.restart_process();
+        drop(save);
+        sleep_seconds(10.0).await;
+        let result = scenario.upsert_scripted_keys(&leader).await;
+        assert!(result.is_ok(), "the children are unavailable: {result:?}");
+        drop(fork);
+        scenario.end_outage().await;
+    });
+}
+
+#[test]
+fn node_that_a_drain_reports_as_empty_during_a_split_can_be_removed() {
+    for name in ["split.decide", "split.switch", "split.retire"] {
+        Layout::new(4, 1).run_scenario(async |scenario| {
+            let [leader, _, host] = scenario.get_replica_hosts();
+            let (probe, node_id) = (start_and_hold(scenario, 2, name).await, host.get_node_id());
+            let drain =
+                leader.run_request(async move |node| node.set_node_draining(node_id, true).await);
+            drain.await.unwrap();
+            sleep_seconds(30.0).await;
+            let overview = leader.run_request(async |node| node.get_overview().await);
+            let nodes = overview.await.unwrap().nodes;
+            let is_empty =
+                (nodes.iter()).any(|node| node.peer_id == node_id && node.replica_count == 0);
+            scenario.workload.stop_clients().await;
+            let removal =
+                leader.run_request(async move |node| node.remove_node(node_id, false).await);
+            let result = removal.await;
+            assert_eq!(result.is_ok(), is_empty, "at {name}: {result:?}");
+            assert!(is_empty || name != "split.decide");
+            drop(probe);
+            scenario.end_outage().await;
+        });
+    }
+}
+
+#[test]
 fn replica_that_misses_the_retirement_of_its_parent_copies_a_peer() {
     Layout::new(3, 1).run_scenario(async |scenario| {
         let [_, follower] = scenario.get_replica_hosts();

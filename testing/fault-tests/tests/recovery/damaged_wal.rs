@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use liveshard_fault_tests::{RECOVERY_TIMEOUT, create_point};
-use liveshard_model::{OperatorService, Payload, ReplicaCondition, Service, WriteRequest};
+use liveshard_model::{OperatorService, Payload, ReplicaCondition, Result, Service, WriteRequest};
 use liveshard_simulator::wait_until;
 use serde_json::json;
 use tokio::time::sleep;
@@ -12,20 +12,23 @@ use super::*;
 
 const MARKER: &str = "marker_of_the_damaged_entry";
 
-/// Logs an entry that contains `MARKER`, and deletes its point, which the history does not have.
-async fn write_marked_entry(workload: &Workload, host: &Host) {
+pub(super) async fn upsert_marked_point(workload: &Workload, host: &Host) -> Result<u64> {
     let mut point = create_point(0, workload.allocate_write_id());
     point.payload = Payload::from_object(json!({"text": MARKER}).as_object().unwrap());
     let request = WriteRequest::Upsert(vec![point]);
-    let write = host.run_request(async |node| node.write_points(NAME, request).await);
-    write.await.unwrap();
+    (host.run_request(async |node| node.write_points(NAME, request).await)).await
+}
+
+/// Logs an entry that contains `MARKER`, and deletes its point, which the history does not have.
+async fn write_marked_entry(workload: &Workload, host: &Host) {
+    upsert_marked_point(workload, host).await.unwrap();
     let deletion = workload.write_keys(host, &[0], liveshard_history::Write::Delete);
     deletion.await.unwrap();
     sleep(Duration::from_millis(100)).await;
 }
 
 /// Returns a predicate for whether the damaged file has left the log.
-fn damage_marked_entry(host: &Host) -> impl Fn() -> bool {
+pub(super) fn damage_marked_entry(host: &Host) -> impl Fn() -> bool {
     let disk = host.machine.get_disk();
     let find_marker = |path| {
         let content = disk.get_file_content(&path)?;

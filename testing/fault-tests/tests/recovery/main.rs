@@ -37,6 +37,7 @@ mod rollback_evidence;
 mod slow_drops;
 mod slow_replicas;
 mod space_admission;
+mod transfer_latency;
 mod transfer_progress;
 mod truncated_wal;
 mod uncached_joins;

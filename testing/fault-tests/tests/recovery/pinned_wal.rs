@@ -6,7 +6,11 @@ use liveshard_model::ClusterVersion;
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
-use super::{old_disk::write_key, *};
+use super::{
+    damaged_wal::{damage_marked_entry, upsert_marked_point},
+    old_disk::write_key,
+    *,
+};
 
 /// Logs several times the WAL's target size, and restarts `host`, so that it replays the rest.
 async fn assert_wal_stays_bounded(workload: &Workload, host: &Host) {
@@ -52,6 +56,24 @@ fn uncommitted_entry_does_not_pin_the_wal() {
             workload.finish_and_check().await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "the WAL has")]
+fn unreadable_entry_of_a_shard_without_a_quorum_does_not_pin_the_wal() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let blocked_workload = load_collection(&cluster, 2).await;
+        let workload = Workload::create_collection(&cluster, "other", 1, 3).await;
+        cluster.wait_for_convergence().await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        hosts[1].machine.pause_process();
+        (upsert_marked_point(&blocked_workload, &hosts[0]).await).unwrap_err();
+        hosts[1].machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let _ = damage_marked_entry(&hosts[0]);
+        assert_wal_stays_bounded(&workload, &hosts[0]).await;
+    });
 }
 
 #[test]

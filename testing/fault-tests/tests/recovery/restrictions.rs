@@ -7,7 +7,7 @@ use liveshard_fault_tests::{
     checkers::{REBOOT_TIMEOUT, check_reboot_beside_dead_host, check_service_returns},
     use_five_racks,
 };
-use liveshard_model::{OperatorService, Service};
+use liveshard_model::{OperatorService, Service, ShardId, ShardOperation};
 use liveshard_simulator::{DiskImage, wait_until};
 use tokio::time::{sleep, timeout};
 
@@ -189,6 +189,43 @@ fn voter_loses_power_at_the_end_of_a_move_beside_a_dead_one() {
             workload.finish_and_check().await;
         });
     }
+}
+
+/// The command that adds the target to a restriction commits after the target has been deleted.
+#[test]
+#[should_panic(expected = "does not serve within 5s of a reboot")]
+fn voter_loses_power_after_an_aborted_move_beside_a_dead_one() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, [retained, source, dead]) = start_cluster(&simulation).await;
+        let target = list_free_hosts(&cluster).remove(0);
+        dead.machine.cut_power();
+        sleep(REBOOT_TIMEOUT).await;
+        let hold_failpoint = |host: &Host, name| host.machine.get_failpoints().hold_failpoint(name);
+        let _completions =
+            [&retained, &source, &target].map(|host| hold_failpoint(host, "transfer.complete"));
+        let submission = hold_failpoint(&retained, "cluster.submit_restrictions");
+        request_move(&source, &target).await;
+        submission.wait_for_hits(1).await;
+        let operation = ShardOperation::AbortTransfer {
+            from_node_id: source.get_node_id(),
+            to_node_id: target.get_node_id(),
+        };
+        let abort = source
+            .run_request(async move |node| node.change_shard(NAME, ShardId(0), operation).await);
+        abort.await.unwrap();
+        let key = get_global_shard_id(&cluster);
+        wait_until(RECOVERY_TIMEOUT, || target.find_replica(key).is_none()).await;
+
+        let version = cluster.load_latest_map().version;
+        drop(submission);
+        while cluster.load_latest_map().version == version {
+            sleep(Duration::from_millis(1)).await;
+        }
+        retained.machine.cut_power();
+        retained.restart_process();
+        sleep(RECOVERY_TIMEOUT).await;
+        check_service_returns(&workload, &retained).await;
+    });
 }
 
 /// Only `informed` knows a later log position than that of the image, which has the recorded restriction.

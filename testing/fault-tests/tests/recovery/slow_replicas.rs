@@ -251,6 +251,38 @@ fn leadership_returns_unless_its_successor_replicates_faster() {
     }
 }
 
+/// The smallest write window takes over 3 s on these links.
+#[test]
+#[should_panic(expected = "a slow follower leads")]
+fn leadership_returns_from_followers_on_links_of_1_mbit() {
+    // The outcome of the elections depends on the schedule.
+    for seed in 0..10 {
+        run_simulation(seed, async |simulation| {
+            let (cluster, _, hosts) = start_cluster(&simulation, 3, ClusterVersion::V5).await;
+            (hosts[1..].iter()).for_each(|host| limit_link(&cluster, host, Some(90)));
+            let _feed = Feed::start(&cluster, NAME, &hosts[0]);
+            let leaders = list_leaders(&cluster, &hosts, Duration::from_secs(90)).await;
+            assert_eq!(
+                leaders.last(),
+                Some(&0),
+                "a slow follower leads: {leaders:?}"
+            );
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the shard is not healthy")]
+fn slightly_slow_replica_catches_up_or_is_replaced() {
+    run_simulation(0, async |simulation| {
+        let (cluster, _, hosts) = start_cluster(&simulation, 6, ClusterVersion::LATEST).await;
+        limit_link(&cluster, &hosts[2], Some(75));
+        let _feed = Feed::start(&cluster, NAME, &hosts[0]);
+        sleep(REPLACEMENT_TIMEOUT).await;
+        wait_for_healthy_shard(&hosts[0]).await;
+    });
+}
+
 #[test]
 fn slow_replicas_are_replaced_one_at_a_time() {
     const NAMES: [&str; 3] = [NAME, "second", "third"];

@@ -123,6 +123,24 @@ fn leader_whose_clocks_have_stopped_dates_no_write_too_early() {
 }
 
 #[test]
+#[should_panic(expected = "the restore lacks a write")]
+fn two_equally_wrong_clocks_of_three_change_no_restore() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let hosts = fixture.cluster.list_hosts();
+        (hosts[1..].iter()).for_each(|host| host.machine.set_clock_offset_ms(PAUSE_MS));
+        sleep(ARCHIVE_DELAY).await;
+        let state = fixture.upsert_and_save(&hosts[0], 0..40, 1).await;
+        sleep(2 * ARCHIVE_DELAY).await;
+        restore_to_time(&hosts[0], Some(state.time)).await.unwrap();
+        assert!(
+            fixture.read_points(TARGET).await == state.records,
+            "the restore lacks a write that preceded its time"
+        );
+    });
+}
+
+#[test]
 fn latest_has_every_write_through_a_node_whose_clocks_have_stopped() {
     run_simulation(1, async |simulation| {
         let fixture = start_scheduled(&simulation, 3).await;

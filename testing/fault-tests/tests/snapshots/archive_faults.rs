@@ -468,6 +468,35 @@ fn replay_survives_the_crash_of_its_founders() {
 }
 
 #[test]
+#[should_panic(expected = "the replicas have replayed segments again")]
+fn replay_resumes_after_a_crash() {
+    run_simulation(1, async |simulation| {
+        let fixture = start_scheduled(&simulation, 1).await;
+        let state = fixture.write_and_save(0..200, Write::Upsert(1)).await;
+        sleep(ARCHIVE_DELAY).await;
+        let replays = fixture.count_hits("restore.replay_segment");
+        let commits = fixture.hold_failpoints("transfer.commit");
+        let host = fixture.cluster.get_host(0);
+        let has_replayed = || sum_hits(&commits) >= u64::from(SHARD_COUNT);
+        tokio::select! {
+            result = restore_to_time(&host, Some(state.time)) => panic!("{result:?}"),
+            () = wait_until(RECOVERY_TIMEOUT, has_replayed) => {}
+        }
+        let segment_count = sum_hits(&replays);
+        assert!(segment_count > 0);
+        host.restart_process();
+        drop(commits);
+        fixture.cluster.wait_for_convergence().await;
+        fixture.check_restored_state(&state).await;
+        assert_eq!(
+            sum_hits(&replays),
+            segment_count,
+            "the replicas have replayed segments again"
+        );
+    });
+}
+
+#[test]
 fn low_disks_leave_no_gap_while_the_store_works() {
     run_simulation(10, async |simulation| {
         let fixture = start_scheduled(&simulation, 3).await;

@@ -312,6 +312,29 @@ fn invalid_archived_write_fails_the_restore_and_no_node() {
     });
 }
 
+/// Archives are not signed.
+#[test]
+#[should_panic(expected = "the restore has points that no client wrote")]
+fn archived_write_that_was_replaced_in_the_store_fails_the_restore() {
+    run_simulation(9, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let state = fixture.write_and_save(0..200, Write::Upsert(1)).await;
+        sleep(ARCHIVE_DELAY).await;
+        let rename_field = |mut bytes: Vec<u8>| {
+            if let Some(offset) = bytes.windows(6).position(|text| text == b"upsert") {
+                bytes[offset] = b'U';
+            }
+            bytes
+        };
+        fixture.forge_largest_segment(rename_field).await;
+        let result = restore_to_time(&fixture.cluster.get_host(1), Some(state.time)).await;
+        assert!(
+            result.is_err() || fixture.read_points(TARGET).await == state.records,
+            "the restore has points that no client wrote"
+        );
+    });
+}
+
 #[test]
 fn deeply_nested_archived_write_fails_the_restore_and_no_node() {
     // The encodings of `Write { WithValueLimit { .. } }`, `Write { Batch [ .. ] }` and of a `Change`

@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, RECOVERY_TIMEOUT};
+use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, RECOVERY_TIMEOUT, faulty_store::Fault};
 use liveshard_model::*;
 use liveshard_node::BackupStore;
 use liveshard_simulator::{run_simulation, wait_until};
@@ -206,6 +206,29 @@ fn interrupted_backup_is_neither_restorable_nor_a_parent() {
         assert_eq!(backup.uploaded_bytes, backup.size_bytes);
         delete_backup(&host, &interrupted).await;
         assert_eq!(list_backups(&host).await, [backup]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the backup has uploaded all files again")]
+fn backup_reuses_the_files_of_one_whose_coordinator_crashed() {
+    run_simulation(3, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 100).await;
+        let coordinator = fixture.cluster.get_host(1);
+        let store = fixture.connect_faulty_store(&coordinator).await;
+        store.set_fault(Fault::HungWrite, "completed");
+        let _backup = (fixture.cluster).spawn_task(create_backup(coordinator.clone()));
+        sleep(Duration::from_secs(10)).await;
+        assert!(!fixture.list_objects("files").await.is_empty());
+        coordinator.restart_process();
+        store.clear_fault();
+        fixture.wait_for_snapshot_removal().await;
+        fixture.cluster.wait_for_convergence().await;
+        let backup = create_backup(coordinator).await.unwrap();
+        assert!(
+            backup.uploaded_bytes < backup.size_bytes,
+            "the backup has uploaded all files again: {backup:?}"
+        );
     });
 }
 
