@@ -193,6 +193,12 @@ pub const PATH_STEP_COUNT: Limit = Limit::new("the number of steps in a JSON pat
 pub const PATH_COUNT: Limit = Limit::new("the number of payload keys in a request", 0, 10_000);
 /// Applies to a payload in a request. The top-level object has depth 1.
 pub const PAYLOAD_DEPTH: Limit = Limit::new("the nesting depth of a payload", 0, 64);
+/// Keeps the result of an update valid as the payload of an upsert.
+pub const MERGED_PAYLOAD_DEPTH: Limit = Limit::new(
+    "the nesting depth of a payload plus the number of steps in its key",
+    0,
+    PAYLOAD_DEPTH.max,
+);
 pub const PAYLOAD_BYTE_COUNT: Limit = Limit::new("the size of a payload in bytes", 0, 32 << 20);
 
 pub const MERGED_PAYLOAD_BYTE_COUNT: Limit = Limit::new(
@@ -207,7 +213,7 @@ pub const MERGED_PAYLOAD_VALUE_COUNT: Limit = Limit::new(
     1 << 20,
 );
 
-// An update writes a request payload at the end of a path and never moves stored values, so this
+// Releases up to 0.4.0 had no `MERGED_PAYLOAD_DEPTH`. An update never moves stored values, so this
 // sum bounds the depth of every stored payload. `serde_json` parses a depth of up to 127.
 const _: () = assert!(PATH_STEP_COUNT.max + PAYLOAD_DEPTH.max < 128);
 

@@ -270,7 +270,11 @@ fn validate_payload_update(update: &PayloadUpdate) -> Result<()> {
     match update {
         PayloadUpdate::Merge { payload, key } => {
             validate_paths(key.as_slice())?;
-            validate_payload(payload, limits::PAYLOAD_BYTE_COUNT)
+            validate_payload(payload, limits::PAYLOAD_BYTE_COUNT)?;
+            key.as_ref().map_or(Ok(()), |key| {
+                let depth = key.steps.len() + measure_depth(payload.as_bytes());
+                limits::MERGED_PAYLOAD_DEPTH.check_value(depth)
+            })
         }
         PayloadUpdate::Replace(payload) => validate_payload(payload, limits::PAYLOAD_BYTE_COUNT),
         PayloadUpdate::DeleteKeys(keys) => validate_paths(keys),

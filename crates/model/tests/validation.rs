@@ -99,7 +99,15 @@ fn deepest_accepted_update_leaves_a_parseable_payload() {
         validate_update(create_update(max_depth + 1)),
         "depth of a payload",
     );
-    validate_update(create_update(max_depth)).unwrap();
+    let max_value_depth = max_depth - limits::PATH_STEP_COUNT.max;
+    assert_error(
+        validate_update(create_update(max_value_depth + 1)),
+        "steps in its key must be 64 or smaller, got 65",
+    );
+    validate_update(create_update(max_value_depth)).unwrap();
+    let updated = create_update(max_value_depth).apply_to_payload(&Payload::default());
+    validate_update(PayloadUpdate::Replace(updated)).unwrap();
+    // The log of release 0.4.0 can have this update.
     let updated = create_update(max_depth).apply_to_payload(&Payload::default());
     assert!(updated.to_object().contains_key("a"));
 }
