@@ -35,8 +35,22 @@ The figures are from the simulation of `restarted_node_becomes_ready_during_a_fl
 
 ## Result
 
-Over eight seeds, the node was ready after 36, 74, 77, 77, 84, 94, 97 and 112 s, and afterwards the shard had 91% to 110% of its earlier rate. The reading of its log takes about 23 s of that.
-The spread follows the age of its last checkpoint. The test's limit is 100 s, and its seed takes 94 s, so an unrelated change can move it past the limit.
+With the pacing alone, the node was ready after 36 to 112 s over eight seeds, and the test's limit is 100 s. A trace showed a start of 20 s, a backlog of 1,200 entries, and a replay of
+15 to 20 entries per second. Compactions wrote about 40% of the voter's record bytes meanwhile, although the replay was about to replace those records.
+
+These are the seconds until readiness for the seeds 1 to 8. All rows include the [admission during a handover](../bugs/writes/small-writes-with-a-high-cost.md#a-handover-bypassed-the-admission).
+
+| Variant | Seconds | Decision |
+| --- | --- | --- |
+| Pacing | 51 to 86 | |
+| No compaction during the replay | 34 to 56 | Chosen |
+| The replay reads 1 MiB ahead, instead of 128 KiB | 39 to 58 | Needs a buffer and its memory |
+| Both | 36 to 55 | The read-ahead adds nothing |
+| The start does not read large unapplied entries again to find configurations | 27 to 57 | Not kept: it guesses an entry's kind from its size, and a missed configuration is unsafe. The WAL's index would have to store the kind |
+| That, and no compaction | 24 to 49 | |
+
+So a replica starts no compaction while it applies entries from the WAL and has not caught up since its start, unless disk space is low. Its garbage can grow by the size of that backlog.
+After the catch-up, the shard had 97% to 116% of its earlier rate. The 17 s of 0.3.0 are not comparable, because that node was ready while it still lagged.
 
 ## Costs and limits
 
@@ -45,5 +59,5 @@ The spread follows the age of its last checkpoint. The test's limit is 100 s, an
 - Below the leader's capacity nothing is paced, so a replica with half to all of the load's rate still lags forever. Replacing one whose lag has grown in three consecutive windows was not tried.
 - With two lagging voters, only the one that is further behind counts.
 
-**Tests.** `restarted_node_becomes_ready_during_a_flood`, which was an expected failure. `saturated_shard_runs_at_the_rate_of_a_slightly_slower_voter` and
+**Tests.** `restarted_node_becomes_ready_during_a_flood`, which was an expected failure, and `compactions_wait_for_the_replay_after_a_restart`. `saturated_shard_runs_at_the_rate_of_a_slightly_slower_voter` and
 `writes_wait_neither_below_the_capacity_nor_long_for_a_far_slower_voter` run the rules against a model.

@@ -6,7 +6,7 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 use liveshard_model::{SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{BulkClass, CachePolicy, Runtime};
 use liveshard_storage::StorageContext;
-use liveshard_wal::{Wal, WalOptions};
+use liveshard_wal::{Wal, WalOptions, WalOverload};
 use tokio::time::{sleep, timeout};
 
 const RESERVE_PATH: &str = "reserve";
@@ -87,6 +87,12 @@ impl SpaceMonitor {
             storage.set_space_level(level);
             wal.set_space_level(level);
         }
+
+        // The WAL shrinks only once all replicas are saved. If they do not fit, a flush would only take
+        // the space in which the WAL can still log deletions.
+        let has_wal_priority =
+            unsaved_bytes > space.free_bytes && wal.find_overload() != Some(WalOverload::DiskFull);
+        storage.set_flush_headroom(u64::from(has_wal_priority) * self.reserve_file_bytes);
 
         let spare_bytes = available_bytes.saturating_sub(reserve_bytes);
         wal.set_spare_bytes(spare_bytes);

@@ -253,6 +253,11 @@ impl StateMachine for ShardStateMachine {
         has_new_point(&self.0.store, command).await
     }
 
+    fn set_replaying(&mut self, is_replaying: bool) {
+        // The initial state of a child needs a compaction.
+        (self.0.store).set_replaying(is_replaying && self.0.has_initial_state.initialized());
+    }
+
     async fn defer_publication(&mut self) -> io::Result<()> {
         self.wait_for_initial_state().await?;
         self.0.store.defer_publication();

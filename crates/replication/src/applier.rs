@@ -72,6 +72,9 @@ impl Applier {
                 let entries = log.get_cached_entries(indexes.clone(), MAX_APPEND_BYTES);
                 (indexes, entries, driver.retention.is_checkpoint_requested())
             };
+            self.state_machine.set_replaying(
+                entries.is_empty() && !indexes.is_empty() && !self.group.get_status().has_caught_up,
+            );
             if let Some(backoff) = (self.checkpoint_task.as_mut()).and_then(FutureExt::now_or_never)
             {
                 (self.checkpoint_task, self.checkpoint_backoff) = (None, backoff);

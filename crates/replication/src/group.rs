@@ -157,6 +157,18 @@ impl Group {
         receiver.await.unwrap_or(Err(ProposeError::UnknownOutcome))
     }
 
+    /// Waits for the election of a candidate, as a proposal does. Fails at once on a follower.
+    pub async fn wait_for_leadership(&self) -> Result<(), ProposeError> {
+        let election = self.submit_when_ready(|driver| driver.raft.check_leadership());
+        (timeout(TRANSITION_TIMEOUT, election).await)
+            .unwrap_or(Err(ProposeError::NotLeader { leader: None }))
+    }
+
+    /// See [`liveshard_raft::Raft::lacks_log_space`].
+    pub fn lacks_log_space(&self) -> bool {
+        self.0.driver.lock().raft.lacks_log_space()
+    }
+
     /// On the leader, returns once `change` is in [`GroupStatus::applied_configuration`].
     /// Idempotent and cancel safe.
     ///

@@ -28,6 +28,10 @@ pub trait StateMachine: Send + 'static {
         false
     }
 
+    /// Reports whether the next commands are read from the WAL by a replica that has not caught up
+    /// since its start.
+    fn set_replaying(&mut self, _is_replaying: bool) {}
+
     /// Precedes a deferred command. From its return until `publish_state`, readers must see exactly
     /// the earlier commands.
     async fn defer_publication(&mut self) -> io::Result<()> {

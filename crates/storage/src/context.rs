@@ -46,6 +46,7 @@ pub struct StorageContext {
     field_paths: Mutex<BTreeSet<Arc<JsonPath>>>,
     space_level: Mutex<SpaceLevel>,
     space_claim: SpaceClaim,
+    pub(crate) flush_headroom_bytes: AtomicU64,
 }
 
 /// While one exists, the node releases all disk space that it can.
@@ -83,6 +84,7 @@ impl StorageContext {
             unsaved_table_bytes: Arc::default(),
             space_level: Mutex::default(),
             space_claim: SpaceClaim::default(),
+            flush_headroom_bytes: AtomicU64::new(0),
             runtime,
             options,
         }))
@@ -146,6 +148,11 @@ impl StorageContext {
 
     pub fn has_space_claim(&self) -> bool {
         Arc::strong_count(&self.space_claim.0) > 1
+    }
+
+    /// Makes flushes leave `byte_count` bytes of the disk free. With 0, they may take all space.
+    pub fn set_flush_headroom(&self, byte_count: u64) {
+        self.flush_headroom_bytes.store(byte_count, Relaxed);
     }
 
     /// From `SpaceLevel::Low` on, a checkpoint is due whenever it would free files.

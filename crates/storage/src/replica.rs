@@ -1,6 +1,9 @@
 //! The state that a store shares with its background jobs.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use arc_swap::ArcSwap;
 use liveshard_runtime::{Pool, Runtime};
@@ -26,6 +29,8 @@ pub(crate) struct Replica {
     pub work_signal: Notify,
     /// Makes the scheduler look for work at once.
     pub urgent_work_signal: Notify,
+    /// See `ReplicaStore::set_replaying`.
+    pub is_replaying: AtomicBool,
 }
 
 impl Replica {
@@ -40,6 +45,7 @@ impl Replica {
             flush_events: watch::Sender::new(()),
             work_signal: Notify::new(),
             urgent_work_signal: Notify::new(),
+            is_replaying: false.into(),
         })
     }
 

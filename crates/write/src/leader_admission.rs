@@ -18,6 +18,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const LOG_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// If only the leader's flushes have lagged for this long, a follower is the better leader.
 const HANDOVER_DELAY: Duration = Duration::from_secs(1);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -85,18 +86,26 @@ pub(crate) async fn wait_for_admission<'a>(
     }
 }
 
-/// A deletion waits for no flush, and is never refused here.
+/// A deletion waits for no flush. It is refused only if no quorum can log it.
 pub(crate) async fn wait_for_deletion_slot<'a>(
+    server: &ProposalServer,
     replica: &ShardReplica,
     queues: &'a ShardQueues,
     cost: WriteCost,
-) -> Result<WindowSlot<'a>, ProposeError> {
+) -> Result<WindowSlot<'a>, ProposalFailure> {
     let (entry, duration) = (queues.deletions.enqueue_write(), cost.estimate_duration());
     let admission = entry.wait_for_slot(duration, queues.wait_for_rate_limit(duration));
+    let wait_for_full_log = async {
+        while !replica.get_group().lacks_log_space() {
+            sleep(LOG_SPACE_POLL_INTERVAL).await;
+        }
+    };
+    let can_refuse = server.runtime.get_cluster_version() >= ClusterVersion::V5;
     tokio::select! {
         biased;
+        () = wait_for_full_log, if can_refuse => Err(ProposalFailure::LogFull),
         (slot, ()) = admission => Ok(slot),
-        error = wait_for_leadership_loss(replica) => Err(error),
+        error = wait_for_leadership_loss(replica) => Err(error.into()),
     }
 }
 

@@ -188,6 +188,10 @@ pub async fn propose_to_shard(
         ))
     } else if let Some(remedy) = failure.find_capacity_remedy() {
         Error::DiskFull(format!("{subject} refused the write: {cause}. {remedy}"))
+    } else if let ProposalFailure::LogFull = failure {
+        Error::DiskFull(format!(
+            "{subject} refused the write: {cause}. Free or add disk space"
+        ))
     } else if failure.is_overload() {
         Error::Overloaded(format!("{subject} refused the write: {cause}"))
     } else {

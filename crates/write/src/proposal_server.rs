@@ -68,6 +68,9 @@ pub(crate) enum ProposalFailure {
         "the writes that wait on its leader exceed their limit of {limit_bytes} bytes of memory"
     )]
     QueueMemory { limit_bytes: u64 },
+    /// Needs cluster version 5. It is retried, because a running checkpoint may free the space.
+    #[error("the disks of too many replicas have no space left to log a deletion")]
+    LogFull,
 }
 
 impl ProposalFailure {
@@ -99,6 +102,7 @@ impl ProposalFailure {
                 | Self::MemoryShortage(_)
                 | Self::CopyOutpaced
                 | Self::QueueMemory { .. }
+                | Self::LogFull
         )
     }
 }

@@ -98,6 +98,11 @@ pub(crate) async fn propose_locally(
     let replica = get_local_replica(&server.reconciler, proposal.global_shard_id)
         .ok_or(ProposalFailure::NotOpen)?;
     let _timer = server.runtime.start_stage(Stage::WriteCommit);
+    // A new leader receives the whole queue of the old one, partly before its election has ended.
+    if !replica.get_group().get_status().is_leader {
+        check_node_majority(&server.cluster)?;
+        replica.get_group().wait_for_leadership().await?;
+    }
     let cost = compute_write_cost(&server.runtime, &replica, &proposal.command).await?;
     let queues = server.get_queues(proposal.global_shard_id);
     let admission = if proposal.is_growth {
@@ -106,15 +111,12 @@ pub(crate) async fn propose_locally(
         check_point_memory(server, &replica, &proposal.command).await?;
         Some(admission)
     } else if cost.apply_ns > 0 {
-        let slot = wait_for_deletion_slot(&replica, &queues, cost).await?;
+        let slot = wait_for_deletion_slot(server, &replica, &queues, cost).await?;
         Some((slot, None))
     } else {
         None
     };
-    // Two replicas of a shard can both be on the minority side of a split (G7).
-    if !server.cluster.has_node_majority() {
-        return Err(ProposalFailure::NoNodeMajority);
-    }
+    check_node_majority(&server.cluster)?;
     let _reservation = match proposal.is_growth {
         true => reserve_write_space(server, &replica, cost)?,
         false => None,
@@ -149,18 +151,16 @@ pub(crate) async fn propose_locally(
     Ok(output)
 }
 
-/// A replica that is not the leader will redirect the command, so it decodes nothing.
+/// Two replicas of a shard can both be on the minority side of a split (G7).
+fn check_node_majority(cluster: &Cluster) -> Result<(), ProposalFailure> {
+    (cluster.has_node_majority().then_some(())).ok_or(ProposalFailure::NoNodeMajority)
+}
+
 async fn compute_write_cost(
     runtime: &Runtime,
     replica: &ShardReplica,
     command: &Bytes,
 ) -> Result<WriteCost, ProposeError> {
-    if !replica.get_group().get_status().is_leader {
-        return Ok(WriteCost {
-            command_bytes: command.len() as u64,
-            ..WriteCost::default()
-        });
-    }
     let view = replica.get_store().load_view();
     let cost = WriteCost::from_command(runtime, &view, command);
     // A peer's proposal has no scope.

@@ -23,6 +23,20 @@ With the window alone, the deletions delayed the slowest search by 1.7 s, in one
 
 **Tests.** `log_holds_two_unapplied_writes_that_are_small_and_expensive` has seven kinds of write, and `concurrent_payload_updates_of_all_shards_stall_no_replica` the memtables. `deletion_passes_the_upserts_that_wait_for_a_flush` guards the second queue, and passed before.
 
-**What remains.** In an independent, model-run test on a busy machine, the price updates still timed out 14% and 17% of the searches in two of three runs. The stall follows the first
-19 updates, and its cause is not isolated. That test also found that deletions hang once another program has left 1 MiB on two of three disks: after 24,000 to 36,000 ids,
-and after 90,000 to 108,000 before the changes to the admission and the checkpoints.
+## A handover bypassed the admission
+
+**Found by** an independent, model-run test: the price updates still timed out 14% and 17% of the searches in two of three runs.
+
+**Wrong guesses.** Slow flushes, late pressure reports, and leaders that overshoot together. A log of each proposal, apply step and flush showed none of them:
+the memtables stayed at the admission limit of 95 MiB for 45 s, and no search failed.
+
+**Cause.** Then a leader handed over, and returned its queue of about 100 updates. They reached its successor while that was a candidate. A replica that does not lead gave each write
+the cost of its bytes, because it "will redirect the command". But a candidate holds a proposal until its election ends. So the updates passed the window and the memtable admission, and were logged at once.
+All three replicas reached the limit of 126 MiB within 200 ms, and reads waited for the flushes of the rest. Deletions, and the checks of disk space and of point memory, were bypassed alike.
+
+**Fix.** A replica first waits for the end of its election, or redirects, and only then computes the cost.
+
+**Result.** No search failed in four runs, and the slowest took 245 ms. The code before failed in two of three runs on the same machine. No cost is known.
+
+**Test.** `handover_logs_no_queued_payload_update_without_admission`.
+`payload_for_too_many_listed_points_is_refused_before_it_is_proposed` had relied on the bug: its first upsert reached a candidate, and so was not deferred. It now awaits that upsert's release before it counts applied batches.

@@ -83,6 +83,14 @@ fn large_filter_is_logged_only_for_points_that_change_during_the_write() {
 fn payload_for_too_many_listed_points_is_refused_before_it_is_proposed() {
     run_simulation(1, async |simulation| {
         let host = start_cluster(&simulation, 1).await.get_host(0);
+        // The initial upsert is deferred, and its release is applied after its response.
+        let key = host.load_map().unwrap().resolve_name(NAME).unwrap().shards[0].key;
+        let group = host.find_replica(key).unwrap().get_group().clone();
+        let last_index = group.get_progress().last_index;
+        wait_until(Duration::from_secs(1), || {
+            group.get_applied_index() == last_index
+        })
+        .await;
         let payload =
             Payload::from_object(json!({"text": "x".repeat(30_000)}).as_object().unwrap());
         let request = WriteRequest::Change {

@@ -272,6 +272,30 @@ fn restarted_node_becomes_ready_during_a_flood() {
 }
 
 #[test]
+fn compactions_wait_for_the_replay_after_a_restart() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 1).await;
+        let host = cluster.list_first_shard_hosts(NAME).remove(2);
+        let key = cluster.get_collection(NAME).shards[0].key;
+        let find_applied_index = || Some(host.find_replica(key)?.get_group().get_applied_index());
+        let failpoint = (host.machine.get_failpoints()).hold_failpoint("storage.manifest");
+        run_bulk_load(&cluster, 4, BATCH_POINT_COUNT, 20).await;
+        let last_index = find_applied_index().unwrap();
+        host.machine.kill_process();
+        drop(failpoint);
+        host.restart_process();
+        let compactions = (host.machine.get_failpoints()).count_hits("storage.compaction");
+        let replay_timeout = Duration::from_secs(100);
+        wait_until(replay_timeout, || {
+            find_applied_index() >= Some(last_index - 20)
+        })
+        .await;
+        assert_eq!(compactions.get_hit_count(), 0);
+        wait_until(replay_timeout, || compactions.get_hit_count() > 0).await;
+    });
+}
+
+#[test]
 fn lagging_flushes_delay_writes_only_if_no_quorum_is_without_them() {
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, 1).await;
@@ -330,6 +354,51 @@ fn concurrent_payload_updates_of_all_shards_stall_no_replica() {
     });
 }
 
+/// The queue of the old leader reaches the new one while it is still a candidate.
+#[test]
+fn handover_logs_no_queued_payload_update_without_admission() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 1).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        for host in &hosts {
+            host.machine.get_disk().set_bandwidth(None);
+            host.machine.get_disk().set_sync_latency_ms(20..=20);
+        }
+        let object = JsonObject::from_iter([("text".into(), "x".repeat(PAYLOAD_BYTES).into())]);
+        let points = (0..100).map(|key| Point {
+            payload: Payload::from_object(&object),
+            ..create_point(key, 0)
+        });
+        let write_points = async |request| {
+            (hosts[0].run_request(async |node| node.write_points(NAME, request).await)).await
+        };
+        (write_points(WriteRequest::Upsert(points.collect())).await).unwrap();
+        let _failpoints = Vec::from_iter(
+            (hosts.iter())
+                .map(|host| (host.machine.get_failpoints()).hold_failpoint("storage.flush")),
+        );
+        let payload = Payload::from_object(&JsonObject::from_iter([("price".into(), 1.into())]));
+        let update = WriteRequest::Change {
+            selector: PointSelector::Ids((0..100).map(PointId::Integer).collect()),
+            change: PointChange::UpdatePayload(PayloadUpdate::Merge { payload, key: None }),
+        };
+        let updates = join_all((0..150).map(|_| write_points(update.clone())));
+        let key = cluster.get_collection(NAME).shards[0].key;
+        let transfer_leadership = async {
+            let mut results = Vec::new();
+            for host in &hosts {
+                sleep(Duration::from_secs(3)).await;
+                let group = host.find_replica(key).unwrap().get_group().clone();
+                results.push(group.transfer_leadership(None).await);
+            }
+            results
+        };
+        let reads = assert_fast_reads(&cluster, 15);
+        let (_, (results, ())) = join(updates, join(transfer_leadership, reads)).await;
+        assert!(results.iter().all(|result| result.is_ok()), "{results:?}");
+    });
+}
+
 #[test]
 fn voter_without_memory_refuses_only_new_points() {
     const MEMORY_BYTES: u64 = 4 << 20;
@@ -368,6 +437,65 @@ fn voter_without_memory_refuses_only_new_points() {
             let keys = Vec::from_iter(0..point_count / 2);
             (write_points(create_write_request(&keys, Write::Delete)).await).unwrap();
             write_points(upsert_keys(0..1_000)).await.unwrap();
+        });
+    }
+}
+
+/// Another program leaves only the reserve file, in which the memtable of one shard of three fits.
+#[test]
+fn deletions_get_the_last_disk_space_and_then_name_the_full_disks() {
+    const MIN_DELETION_COUNT: u64 = 300;
+    for (host_count, full_indexes) in [(1, 0..1), (3, 1..3), (3, 0..3)] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start_with_options(&simulation, host_count, |options| {
+                options.storage = StorageOptions::default();
+                options.wal = Default::default();
+                options.wal.max_file_bytes = options.wal.min_file_bytes;
+            })
+            .await;
+            let (host, request) = (
+                cluster.get_host(0),
+                create_collection_request(3, host_count as u32),
+            );
+            (host.run_request(async |node| node.create_collection(NAME, request).await))
+                .await
+                .unwrap();
+            cluster.wait_for_convergence().await;
+            let write_points = async |request| {
+                (host.run_request(async |node| node.write_points(NAME, request).await)).await
+            };
+            let object = JsonObject::from_iter([("text".into(), "x".repeat(20_000).into())]);
+            let points = (0..450).map(|key| Point {
+                payload: Payload::from_object(&object),
+                ..create_point(key, 0)
+            });
+            (write_points(WriteRequest::Upsert(points.collect())).await).unwrap();
+            sleep(Duration::from_secs(2)).await;
+            let hosts = cluster.list_hosts();
+            let disks = hosts[full_indexes.clone()].iter();
+            let disks = Vec::from_iter(disks.map(|host| host.machine.get_disk()));
+            for disk in &disks {
+                disk.set_capacity(Some(disk.get_used_bytes()));
+            }
+            sleep(Duration::from_secs(20)).await;
+
+            // The key has no point, so these deletions free nothing.
+            let delete_key = || write_points(create_write_request(&[1_000], Write::Delete));
+            let (mut deletion_count, mut timeout_count) = (0, 0);
+            loop {
+                match timeout(Duration::from_secs(30), delete_key()).await {
+                    Ok(Ok(_)) => deletion_count += 1,
+                    Ok(Err(Error::DiskFull(_))) => break,
+                    Ok(Err(error)) => panic!("deletion {deletion_count} got {error:?}"),
+                    // The leader has logged this deletion before it knew of the full disks.
+                    Err(_) => timeout_count += 1,
+                }
+                assert!(timeout_count <= 1, "deletion {deletion_count} hangs");
+            }
+            assert!(deletion_count >= MIN_DELETION_COUNT, "{deletion_count}");
+            disks.iter().for_each(|disk| disk.set_capacity(None));
+            sleep(Duration::from_secs(20)).await;
+            delete_key().await.unwrap();
         });
     }
 }

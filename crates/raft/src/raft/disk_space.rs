@@ -6,7 +6,11 @@
 use liveshard_model::SpaceLevel;
 
 use super::{MAX_SILENT_AUDIT_COUNT, Raft, Rejection};
-use crate::{LogId, Member, Payload};
+use crate::{Condition, LogId, Member, Payload};
+
+fn is_out_of_space(condition: Condition) -> bool {
+    condition.is_log_full && condition.space_level == SpaceLevel::Exhausted
+}
 
 impl Raft {
     /// Like [`Self::propose_command`], for a command that adds stored data.
@@ -31,20 +35,29 @@ impl Raft {
     /// Fails if every quorum needs a voter that has no space for the entries before a new one.
     pub(super) fn check_refused_backlogs(&self) -> Result<(), Rejection> {
         let leadership = self.leadership.as_ref().expect("the replica leads");
-        let list_blocked_members = || {
-            let blocked = self.list_progress().filter(|progress| {
-                progress.condition.is_log_full
-                    && progress.condition.space_level == SpaceLevel::Exhausted
-                    && progress.match_index < leadership.last_growth_index
-            });
-            blocked.map(|progress| progress.member)
-        };
-        let can_append =
-            |voter| self.is_live(voter) && list_blocked_members().all(|member| member != voter);
-        match list_blocked_members().next().is_none() || self.configuration.is_quorum(can_append) {
-            true => Ok(()),
-            false => Err(Rejection::DiskFull),
+        let blocked = self.list_progress().filter(|progress| {
+            is_out_of_space(progress.condition)
+                && progress.match_index < leadership.last_growth_index
+        });
+        match self.needs_any_member(blocked.map(|progress| progress.member).collect()) {
+            true => Err(Rejection::DiskFull),
+            false => Ok(()),
         }
+    }
+
+    /// Whether every quorum needs a voter whose disk has no space for any command.
+    pub fn lacks_log_space(&self) -> bool {
+        let conditions = (self.list_progress())
+            .map(|progress| (progress.member, progress.condition))
+            .chain([(self.member, self.condition)]);
+        let blocked = conditions.filter(|&(_, condition)| is_out_of_space(condition));
+        self.is_leader() && self.needs_any_member(blocked.map(|(member, _)| member).collect())
+    }
+
+    /// Whether `members` is not empty, and the other live voters form no quorum.
+    fn needs_any_member(&self, members: Vec<Member>) -> bool {
+        let is_available = |voter| self.is_live(voter) && !members.contains(&voter);
+        !members.is_empty() && !self.configuration.is_quorum(is_available)
     }
 
     pub(super) fn pause_exhausted_members(&mut self) {

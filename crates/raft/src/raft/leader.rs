@@ -122,7 +122,8 @@ impl Raft {
         }
     }
 
-    pub(super) fn check_leadership(&self) -> Result<(), Rejection> {
+    /// Returns [`Rejection::NotReady`] during this replica's election or handover.
+    pub fn check_leadership(&self) -> Result<(), Rejection> {
         match self.is_leader() {
             true if self.is_handing_over() => Err(Rejection::NotReady),
             true => Ok(()),

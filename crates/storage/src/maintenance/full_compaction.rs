@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 
 use liveshard_model::ContentHash;
@@ -21,6 +21,12 @@ impl ReplicaStore {
     /// records that are about to be deleted.
     pub fn pause_compaction(&self) {
         self.replica.state.lock().is_compaction_paused = true;
+    }
+
+    /// While `is_replaying` is set, compactions start only if disk space is low. They would take disk
+    /// time from the replay, and copy records that it is about to replace.
+    pub fn set_replaying(&self, is_replaying: bool) {
+        self.replica.is_replaying.store(is_replaying, Relaxed);
     }
 
     /// Makes the removal of all dead records due. The files of this replica then differ from those

@@ -1,8 +1,8 @@
 //! Flushes sealed buffers, and rewrites record files until they match their layout.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use liveshard_model::{Result, compute_reserve_bytes};
+use liveshard_model::{Result, SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{BulkClass, SpacePurpose};
 use roaring::RoaringTreemap;
 
@@ -42,6 +42,15 @@ async fn flush_oldest_buffer(replica: &Arc<Replica>, log_number: usize) -> Resul
     replica.get_runtime().pass_failpoint("storage.flush").await;
     let mut file = None;
     if !sealed.flushed_sequences.is_empty() {
+        let headroom_bytes = replica.context.flush_headroom_bytes.load(Relaxed);
+        let mut _space = None;
+        if headroom_bytes > 0 {
+            let (runtime, byte_count) = (replica.get_runtime(), sealed.buffer.size_bytes);
+            let purpose = SpacePurpose::Replacement;
+            _space = Some(
+                (runtime.reserve_space("a flush", purpose, byte_count + headroom_bytes)).await?,
+            );
+        }
         // The file can also have records that were flushed earlier.
         let mut batch_bytes = 0;
         for sequence in sealed.flushed_sequences.iter() {
@@ -86,6 +95,10 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
         .sleep_random_delay(replica.get_options().stagger_delay * COMPACTION_STAGGER_FACTOR)
         .await;
     loop {
+        if replica.is_replaying.load(Relaxed) && replica.context.get_space_level() < SpaceLevel::Low
+        {
+            return Ok(());
+        }
         wait_for_space(replica).await?;
 
         let _permit = replica.context.compaction_permits.acquire().await;
