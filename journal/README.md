@@ -291,6 +291,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 
 - [An election stranded a replica on a full disk](bugs/disk-space/election-stranded-a-full-replica.md)
 - [Without free inodes, deletions were refused](bugs/disk-space/exhausted-inodes.md)
+- [Flushes took the space of deletions](bugs/disk-space/flushes-took-the-space-of-deletions.md)
 - [A text index that outgrew the disk blocked all checkpoints](bugs/disk-space/index-outgrew-the-disk.md)
 - [Light writes kept the files that compaction had replaced](bugs/disk-space/light-writes-kept-obsolete-files.md)
 - [Three stalls of nearly full disks](bugs/disk-space/nearly-full-disks.md)
@@ -561,11 +562,13 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The simulated flood blocked the load that its cleanup awaited](bugs/tests/flood-blocked-the-training-load.md)
 - [The G7 checker accepted any error](bugs/tests/g7-checker-accepted-any-error.md)
 - [The G7 checker judged a write by an outdated map](bugs/tests/g7-checker-used-an-outdated-map.md)
+- [Open bugs had no expected failure, and scripts could hide a fix](bugs/tests/open-bugs-had-no-expected-failure.md)
 - [The power-loss test could keep the page cache](bugs/tests/power-loss-test-kept-page-cache.md)
 - [Two simulator tests had preconditions that depended on the schedule](bugs/tests/preconditions-depended-on-the-schedule.md)
 - [Review of the tests that changed with cluster version 4](bugs/tests/review-of-the-tests-for-cluster-version-4.md)
 - [Review of the tests that changed with cluster version 5](bugs/tests/review-of-the-tests-for-cluster-version-5.md)
 - [A script expected service without a metadata majority](bugs/tests/script-expected-service-without-a-majority.md)
+- [Second review of the tests that changed with cluster version 5](bugs/tests/second-review-of-the-tests-for-cluster-version-5.md)
 - [The simulation destroyed a disk beside an unmounted one](bugs/tests/simulation-lost-two-disks.md)
 - [A step of the random simulation began while a drained node rejoined](bugs/tests/simulation-step-began-during-a-rejoin.md)
 - [Three simulation seeds ended without service](bugs/tests/three-seeds-end-without-service.md)
@@ -649,6 +652,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Small writes with a high cost passed the window, and blocked all searches](bugs/writes/small-writes-with-a-high-cost.md)
 - [A refused write to several shards got status 504](bugs/writes/statuses-of-multi-shard-writes.md)
 - [An entry larger than a peer message](bugs/writes/unbounded-entry-size.md)
+- [An update stored a payload that no upsert accepts](bugs/writes/update-beyond-the-payload-depth.md)
 - [One `update_filter` occupied all apply threads](bugs/writes/update-filter-occupied-apply-threads.md)
 - [After a rise of its latency, a shard refused a load that it could carry](bugs/writes/window-after-a-latency-rise.md)
 - [A running batch wrote to the successor of a removed vector](bugs/writes/write-crossed-vector-name-removal.md)
