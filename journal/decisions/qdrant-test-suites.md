@@ -12,6 +12,7 @@ file as a snapshot's location, were skipped. The OpenAPI suite asks for `schemat
 | Text indexes, strict mode, distance matrices, examples and `mmr` on sparse vectors | 865 | 397 |
 | Vector names, and strict mode in a REST description | 880 | 398 |
 | Repeated at `f23c02bd`, with new random data, and without the two files of snapshot tests | 873 | 393 |
+| Release 0.5.0, in an independent, model-run test that skipped 31 OpenAPI tests. 0.4.0 passed 876 in it | 877 | 397 |
 
 The last two features of the third row were built because they caused 30 of the congruence failures. A matrix is a sample followed by exact
 queries, so it has no code of its own below the protocol servers. One of 100 points costs 21 to 33 ms of CPU time, which was not tuned.
@@ -19,7 +20,7 @@ Error texts and statuses were not changed to match assertions, except that stric
 
 ## Remaining causes
 
-Each is taken from the message of a test's first failure.
+These are from the run with 880 and 398. Each is taken from the message of a test's first failure.
 
 | OpenAPI tests | Cause |
 | --- | --- |
