@@ -13,11 +13,12 @@ The entries now name their tests. An expected failure also "passes" for a wrong 
 | `estimated_recall` beside an unindexed filter | With the calibrated budget, the recall was 1.0. With a budget set by hand, it is 0.97 and the estimate stays above 0.99. |
 | Reads during a move on disks of 1 to 10 MiB/s | Their p99 rose by at most a tenth, so that test must pass. The simulator has no CPU time, which the measured cases need. |
 | Small reads during a move on a slow network | No effect, because the simulator lets single packets pass. The p99 of reads of 5 kB rises from 9 to over 200 ms. |
+| The loss of a rack, with the CPU model of `search_capacity.rs` | Three nodes serve 1,500 searches/s. Two fail 14 to 39% of them, and none up to 1,300/s. |
 | A power loss after an aborted transfer | It had only been inferred from the code. It shows once the new failpoint `cluster.submit_restrictions` delays the command. |
 | A drain during a split reports no replicas, and `remove` fails | It no longer shows, at any of three stages: both count the same replicas. `node_that_a_drain_reports_as_empty_during_a_split_can_be_removed` must pass. |
 | An old shard is not rebuilt after the decision of a split | True, and no bug: its children are, as `split_and_rebuild_finish_when_a_node_dies_at_any_step` shows. |
 
-These parts of entries still have no test: the differences that need a Qdrant server, an archived entry that exhausts the memory, a disk's limit on requests, and the other rules below version 5.
+These parts of entries still have no test: the differences that need a Qdrant server, an archived entry that exhausts the memory, a disk's limit on requests, late collection changes after the loss of a rack, and the other rules below version 5.
 
 ## Strict scripts
 

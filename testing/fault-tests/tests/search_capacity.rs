@@ -180,6 +180,34 @@ fn print_and_reset(measurements: &mut Measurements, search_rate: f64) {
     }
 }
 
+async fn start_modeled_cluster(
+    simulation: &Simulation,
+    host_count: usize,
+    shard_count: u32,
+) -> (TestCluster, Workload, Arc<Mutex<Measurements>>) {
+    let cluster = TestCluster::start(simulation, host_count).await;
+    let workload = Workload::create_collection(&cluster, "products", shard_count, 3).await;
+    workload.load_static_points(4_000).await;
+    let has_codebook = || !cluster.get_collection("products").codebooks.is_empty();
+    wait_until(RECOVERY_TIMEOUT, has_codebook).await;
+    sleep(Duration::from_secs(5)).await;
+
+    let measurements = Arc::new(Mutex::new(Measurements {
+        machines: create_models(simulation, &cluster),
+        ..Default::default()
+    }));
+    let (network, shared_measurements) = (simulation.get_network(), measurements.clone());
+    network.set_latency_ms(1..=1);
+    network.set_write_delay(move |host_indexes, greeting| {
+        let mut measurements = shared_measurements.lock();
+        let is_query = parse_traffic_class(greeting) == Some(TrafficClass::Query);
+        measurements.write_counts[usize::from(is_query)] += 1;
+        let [delay, _] = host_indexes.map(|index| measurements.machines[index].charge_packet());
+        if is_query { delay } else { Duration::ZERO }
+    });
+    (cluster, workload, measurements)
+}
+
 /// Prints two lines per second. `LOAD` lists the search rate of each second, where 0 kills every
 /// sixth node, and `TOPOLOGY` the numbers of nodes and shards.
 #[test]
@@ -187,27 +215,8 @@ fn print_and_reset(measurements: &mut Measurements, search_rate: f64) {
 fn measure_searches_on_machines_with_limited_cpu_time() {
     run_simulation(read_setting("SEED", "1")[0] as u64, async |simulation| {
         let topology = read_setting("TOPOLOGY", "120,64");
-        let cluster = TestCluster::start(&simulation, topology[0] as usize).await;
-        let workload =
-            Workload::create_collection(&cluster, "products", topology[1] as u32, 3).await;
-        workload.load_static_points(4_000).await;
-        let has_codebook = || !cluster.get_collection("products").codebooks.is_empty();
-        wait_until(RECOVERY_TIMEOUT, has_codebook).await;
-        sleep(Duration::from_secs(5)).await;
-
-        let measurements = Arc::new(Mutex::new(Measurements {
-            machines: create_models(&simulation, &cluster),
-            ..Default::default()
-        }));
-        let (network, shared_measurements) = (simulation.get_network(), measurements.clone());
-        network.set_latency_ms(1..=1);
-        network.set_write_delay(move |host_indexes, greeting| {
-            let mut measurements = shared_measurements.lock();
-            let is_query = parse_traffic_class(greeting) == Some(TrafficClass::Query);
-            measurements.write_counts[usize::from(is_query)] += 1;
-            let [delay, _] = host_indexes.map(|index| measurements.machines[index].charge_packet());
-            if is_query { delay } else { Duration::ZERO }
-        });
+        let (cluster, workload, measurements) =
+            start_modeled_cluster(&simulation, topology[0] as usize, topology[1] as u32).await;
         for search_rate in read_setting("LOAD", "4000,4000,4000") {
             if search_rate == 0.0 {
                 let hosts = cluster.list_hosts().into_iter();
@@ -217,6 +226,35 @@ fn measure_searches_on_machines_with_limited_cpu_time() {
             send_load(&simulation, &cluster, &workload, &measurements, search_rate).await;
             print_and_reset(&mut measurements.lock(), search_rate);
         }
-        network.set_write_delay(|_, _| Duration::ZERO);
+        (simulation.get_network()).set_write_delay(|_, _| Duration::ZERO);
+    });
+}
+
+#[test]
+#[should_panic(expected = "failed after the loss")]
+fn loss_of_a_rack_near_the_highest_rate_fails_no_search() {
+    const SEARCH_RATE: f64 = 1_500.0;
+    run_simulation(1, async |simulation| {
+        let (cluster, workload, measurements) = start_modeled_cluster(&simulation, 3, 3).await;
+        (measurements.lock().machines.iter_mut()).for_each(|machine| machine.slowdown = 1.0);
+        let count_errors = async |duration_seconds| {
+            for _ in 0..duration_seconds {
+                send_load(&simulation, &cluster, &workload, &measurements, SEARCH_RATE).await;
+            }
+            sleep(Duration::from_secs(10)).await;
+            let latencies = std::mem::take(&mut measurements.lock().latencies);
+            (latencies
+                .into_iter()
+                .filter(|&latency| latency == Duration::MAX))
+            .count()
+        };
+        assert_eq!(count_errors(2).await, 0);
+        cluster.get_host(2).machine.kill_process();
+        let error_count = count_errors(6).await;
+        (simulation.get_network()).set_write_delay(|_, _| Duration::ZERO);
+        assert!(
+            error_count == 0,
+            "{error_count} searches failed after the loss"
+        );
     });
 }
