@@ -44,3 +44,11 @@ replica, and `docs/operations.md` defines such a shard as `Degraded`. So the scr
 
 Its port, `transfers/rebuild_repeats_on_full_nodes`, requires three unimpaired replicas, all points, and at most three transfers until 30 s after the rebuild. A node whose report is
 late may be tried, so it does not require one. Its rebuild delay is 15 s instead of 5 s, since its 18 nodes share four CPUs. It passed 5 of 5 runs. On release 0.4.0, 26 transfers rebuilt nothing.
+
+## Later changes
+
+| Test | Verdict |
+| --- | --- |
+| `payload_for_too_many_listed_points_*` (b6426df5) | As strict. It waits until its setup is applied, and has the same assertions. |
+| `deepest_accepted_update_leaves_a_parseable_payload` (49a5b20c) | Stricter. It follows the new limit, and still applies the deepest update of release 0.4.0. |
+| `handover_logs_no_queued_payload_update_without_admission`, new | It asserts that each request for a handover succeeds, but not that the leader changes. |
