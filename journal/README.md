@@ -264,6 +264,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A standby of release 0.4.0 restored a stale `latest`](bugs/backups/standby-restored-a-stale-latest.md)
 - [`status` showed no gap between the end of a chain and the start of the next](bugs/backups/status-missed-an-ended-chain.md)
 - [A snapshot upload was buffered without a limit](bugs/backups/upload-buffer.md)
+- [`backup verify` missed the loss of the last segments of a split shard](bugs/backups/verification-missed-the-end-of-a-split-shard.md)
 - [A restore undid acknowledged writes by filter](bugs/backups/writes-during-restores.md)
 - [One wrong clock made restores return another time](bugs/backups/wrong-clock-restored-another-time.md)
 
