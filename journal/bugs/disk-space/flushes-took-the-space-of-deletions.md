@@ -16,7 +16,7 @@ Followers then dropped the deletion that their leader had logged, and a full lea
 **Rejected by reasoning.** Flushes that always leave that space: a node whose checkpoints all fit would no longer release its WAL. A WAL that takes the last 2 MiB: elections need them.
 A 507 at once: the WAL of a nearly full disk is often full for a moment.
 
-**Result.** The script deletes all 162,000 ids in three of three runs. In the simulation, 565 single deletions succeed instead of 60.
+**Result.** The script deletes all 162,000 ids in four of four runs. In the simulation, 565 single deletions succeed instead of 60.
 
 **Cost.** On such a disk, the WAL may use 2 MiB in which the checkpoint of one small replica would have fitted. A deletion that would have waited through more than 10 s of full logs now gets 507.
 

@@ -12,3 +12,6 @@ Each now has a simulation that is expected to fail. No fix was attempted.
 After the changed timing of [undetected-wal-damage.md](../wal/undetected-wal-damage.md), `deleting_points_makes_full_disks_writable` failed on 1 of 78 further seeds
 (seed 9, with a quota), and before it on none of 76. The background jobs of one replica of three kept failing, its WAL then reached the
 quota, and the replica did not run again. Writes continued. See [election-stranded-a-full-replica.md](election-stranded-a-full-replica.md).
+
+Before release 0.5.0, the same test failed on 2 of the seeds 2 to 81 (47 and 78), with and without the [headroom of flushes](flushes-took-the-space-of-deletions.md). After the deletion of half
+of its points, a single node accepts some of the new ones, and then stays at `Low` just below its reserve. The cause was not traced.

@@ -36,7 +36,7 @@ All three replicas reached the limit of 126 MiB within 200 ms, and reads waited 
 
 **Fix.** A replica first waits for the end of its election, or redirects, and only then computes the cost.
 
-**Result.** No search failed in four runs, and the slowest took 245 ms. The code before failed in two of three runs on the same machine. No cost is known.
+**Result.** No search failed in six runs, and the slowest took 245 ms. The code before timed out searches in two of three runs on the same machine. No cost is known.
 
 **Test.** `handover_logs_no_queued_payload_update_without_admission`.
 `payload_for_too_many_listed_points_is_refused_before_it_is_proposed` had relied on the bug: its first upsert reached a candidate, and so was not deferred. It now awaits that upsert's release before it counts applied batches.

@@ -1,6 +1,6 @@
 # An update stored a payload that no upsert accepts
 
-**Found by** an independent, model-run test.
+**Found** in an earlier list of untested leads, and confirmed by reading the validation.
 
 **How it showed.** `set_payload` with a `key` stored up to 96 levels. An upsert of that point, and so `migrate`, was then refused, because the limit is 64.
 
