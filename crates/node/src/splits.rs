@@ -27,6 +27,9 @@ impl SplitService for Node {
         let (cluster, known_splits) = (&components.cluster, map.splits.clone());
         let plan_split = move |planner: Planner| plan_split(planner, collection_id, shard_count);
         let mut plan = cluster.observe_and_plan(map, plan_split).await?;
+        (components.replica_admission)
+            .reserve_children(collection_id, &plan, is_dry_run)
+            .await?;
         if is_dry_run {
             return Ok(plan);
         }

@@ -410,6 +410,53 @@ fn collections_are_refused_once_their_replicas_do_not_fit_on_a_peer() {
 }
 
 #[test]
+fn splits_are_refused_once_their_children_do_not_fit_on_a_peer() {
+    // It has room for 191 replicas.
+    const MEMORY_BYTES: u64 = 32 << 20;
+    const ERROR_TEXT: &str = "whose memory has room for";
+    for is_concurrent in [false, true] {
+        run_simulation(1, async |simulation| {
+            let cluster = start_cluster(&simulation, &[LARGE_BYTES, MEMORY_BYTES], 64 << 20).await;
+            let (host, names) = (cluster.get_host(0), [NAME, "offers", "reviews"]);
+            for &name in &names[1..] {
+                let request = create_collection_request(1, 2);
+                (host.run_request(async move |node| node.create_collection(name, request).await))
+                    .await
+                    .unwrap();
+            }
+            cluster.wait_for_convergence().await;
+            let split_collection = |name: &'static str, shard_count, is_dry_run| {
+                host.run_request(async move |node| {
+                    node.split_collection(name, shard_count, is_dry_run).await
+                })
+            };
+            for is_dry_run in [false, true] {
+                assert_error_contains(split_collection(NAME, 256, is_dry_run).await, ERROR_TEXT);
+            }
+            for name in names {
+                split_collection(name, 128, true).await.unwrap();
+            }
+
+            let small_host = cluster.get_host(1);
+            let failpoints = small_host.machine.get_failpoints();
+            let failpoint = failpoints.hold_failpoint("split.fork_parent");
+            let mut results = Vec::new();
+            for names in names.chunks(if is_concurrent { names.len() } else { 1 }) {
+                let splits = names.iter().map(|name| split_collection(name, 64, false));
+                results.extend(join_all(splits).await);
+            }
+            results.retain(Result::is_err);
+            assert_eq!(results.len(), 1, "{results:?}");
+            assert_error_contains(results.remove(0), ERROR_TEXT);
+            drop(failpoint);
+            let are_splits_complete = || cluster.load_latest_map().splits.is_empty();
+            wait_until(Duration::from_secs(300), are_splits_complete).await;
+            assert_eq!(cluster.load_latest_map().iter_shards().count(), 2 * 64 + 1);
+        });
+    }
+}
+
+#[test]
 fn voter_copies_no_checkpoint_whose_indexes_exceed_its_memory_but_not_their_files() {
     const MEMORY_BYTES: u64 = 16 << 20;
     run_simulation(1, async |simulation| {
