@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_index::compute_scan_effort;
 use liveshard_model::{
-    CollectionId, Filter, QueryRequest, QueryTarget, SearchEffort, VectorInput, VectorName,
+    CollectionId, Error, Filter, QueryRequest, QueryTarget, SearchEffort, VectorInput, VectorName,
 };
 use liveshard_read::{SampledQuery, query_points};
 use liveshard_routing::{CollectionResult, collect_reports, get_codebook, register_handler};
@@ -161,6 +161,11 @@ async fn measure_recall(
     let queries = collect_stored_queries(manager, collection, vector_name, query_count).await?;
     let mut miss_counts = MissCounts::default();
     for query in &queries {
+        // A reference search is not charged, and can keep most of the vectors as candidates.
+        if manager.runtime.get_memory_account().was_memory_short() {
+            let message = "too little available memory for a measurement of the recall";
+            return Err(Error::Unavailable(message.into()).into());
+        }
         if let Some(threshold) = probe.find_threshold(query, reference_effort).await? {
             let miss_count = (probe.count_misses(query, threshold, SearchEffort::Default)).await?;
             miss_counts.add_search(&query.filter, miss_count);

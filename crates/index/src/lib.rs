@@ -36,7 +36,7 @@ pub use search::{
     ScoreScale, SearchScope, ShardPostings, choose_next_round, compute_scan_effort,
     count_planned_lists, find_candidates, get_row_as_id, try_find_candidates,
 };
-pub use segment::PostingSegment;
+pub use segment::{PostingSegment, SegmentBuilder};
 pub use training::{
     DRIFT_SAMPLE_SIZE, InlineRunner, JobRunner, ResidualEncoder, ResidualSample, SerializedEncoder,
     SplitTraining, TrainingSample, is_training_due, train_codebook, train_split_codebook,

@@ -12,13 +12,23 @@ use crate::{
     ValueRules,
     field_values::{FieldValues, Key, MIN_KEY, RowFlags, Term},
     keyword_prefixes::MIN_VALUE_KEY,
-    pair_tree::PairTree,
+    pair_tree::{LeafUpdate, PairTree, ReplacedLeaves},
 };
 pub use builder::FieldIndexBuilder;
 
 /// Markers in `FieldIndex::column`.
 const NO_KEY: Key = 0;
 const MULTIPLE_KEYS: Key = 1;
+
+/// The work that an update leaves for later. The default leaves none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UpdateMode {
+    /// Whether an unscored text index keeps the former postings until `FieldIndex::purge_postings`.
+    /// Filters ignore them, and nothing else reads the postings of such an index.
+    pub defers_removals: bool,
+    /// Patches remain until `FieldIndex::merge_patches`.
+    pub leaf_update: LeafUpdate,
+}
 
 /// A column, which tests one row, and posting lists, which count and enumerate the rows of a key
 /// range. `clone` is O(1), and clones share unchanged memory.
@@ -117,21 +127,21 @@ impl FieldIndex {
     /// Replaces the values of `row`. `FieldValues::default()` removes the row. Setting the
     /// current values copies no shared memory.
     pub fn set_row_values(&mut self, row: Row, values: &FieldValues) {
-        let stale_keys = self.replace_values(row, values);
-        self.remove_postings(row, &stale_keys);
+        self.update_row(row, values, UpdateMode::default());
     }
 
-    /// Like `set_row_values`, but an unscored text index keeps the former postings until `purge_postings`.
-    /// Filters ignore them, and nothing else reads the postings of such an index.
-    pub fn set_row_values_lazily(&mut self, row: Row, values: &FieldValues) {
-        let stale_keys = self.replace_values(row, values);
-        if matches!(&self.field_type, FieldType::Text(params) if !params.is_scored())
+    /// Like `set_row_values`. No read result depends on `mode`.
+    pub fn update_row(&mut self, row: Row, values: &FieldValues, mode: UpdateMode) {
+        let update = mode.leaf_update;
+        let stale_keys = self.replace_values(row, values, update);
+        if mode.defers_removals
+            && matches!(&self.field_type, FieldType::Text(params) if !params.is_scored())
             && !stale_keys.is_empty()
         {
             self.stale_rows.insert(row);
             *self.stale_key_lists.get_mut(row) = Some(stale_keys.into());
         } else {
-            self.remove_postings(row, &stale_keys);
+            self.remove_postings(row, &stale_keys, update);
         }
     }
 
@@ -139,11 +149,21 @@ impl FieldIndex {
         !self.stale_rows.is_empty()
     }
 
+    pub fn may_have_patches(&self) -> bool {
+        self.postings.may_have_patches() || self.fingerprints.may_have_patches()
+    }
+
+    /// Merges the patches of a small part of the leaves, which the random `seed` selects.
+    pub fn merge_patches(&mut self, seed: u64, replaced: &mut ReplacedLeaves) {
+        self.postings.merge_patches(seed, replaced);
+        self.fingerprints.merge_patches(seed, replaced);
+    }
+
     /// Removes the stale postings of whole rows, until `posting_count` is reached.
-    pub fn purge_postings(&mut self, posting_count: usize) {
+    pub fn purge_postings(&mut self, posting_count: usize, update: LeafUpdate) {
         let mut purged_count = 0;
         for row in self.stale_rows.clone().iter() {
-            purged_count += self.purge_row(row);
+            purged_count += self.purge_row(row, update);
             if purged_count >= posting_count {
                 break;
             }
@@ -151,7 +171,7 @@ impl FieldIndex {
     }
 
     /// Returns the number of removed postings.
-    fn purge_row(&mut self, row: Row) -> usize {
+    fn purge_row(&mut self, row: Row, update: LeafUpdate) -> usize {
         if !self.stale_rows.contains(row) {
             return 0;
         }
@@ -161,32 +181,32 @@ impl FieldIndex {
             .get_mut(row)
             .take()
             .expect("a stale row has stale keys");
-        self.remove_postings(row, &keys);
+        self.remove_postings(row, &keys, update);
         keys.len()
     }
 
     /// Returns the former keys of `row`, whose postings remain.
-    fn replace_values(&mut self, row: Row, values: &FieldValues) -> Vec<Key> {
-        self.purge_row(row);
+    fn replace_values(&mut self, row: Row, values: &FieldValues, update: LeafUpdate) -> Vec<Key> {
+        self.purge_row(row, update);
         let mut old_keys = self.get_keys(row).to_vec();
-        let keys = self.store_values(row, values);
+        let keys = self.store_values(row, values, update);
         for &key in keys
             .iter()
             .filter(|key| old_keys.binary_search(key).is_err())
         {
-            self.postings.insert_pair(key, row);
+            self.postings.insert_pair(key, row, update);
         }
         old_keys.retain(|key| keys.binary_search(key).is_err());
         old_keys
     }
 
-    fn remove_postings(&mut self, row: Row, keys: &[Key]) {
+    fn remove_postings(&mut self, row: Row, keys: &[Key], update: LeafUpdate) {
         for &key in keys {
-            self.postings.remove_pair(key, row);
+            self.postings.remove_pair(key, row, update);
             if let Some(fingerprint) = self.fingerprints.find_value(key)
                 && self.postings.find_value(key).is_none()
             {
-                self.fingerprints.remove_pair(key, fingerprint);
+                self.fingerprints.remove_pair(key, fingerprint, update);
             }
         }
     }
@@ -233,7 +253,7 @@ impl FieldIndex {
     }
 
     /// Returns whether `term` can be indexed under its key.
-    fn register_term(&mut self, term: Term) -> bool {
+    fn register_term(&mut self, term: Term, update: LeafUpdate) -> bool {
         if !matches!(
             self.field_type,
             FieldType::Keyword | FieldType::PrefixKeyword | FieldType::Uuid | FieldType::Text(_)
@@ -242,7 +262,8 @@ impl FieldIndex {
         }
         let registered = self.fingerprints.find_value(term.key);
         if registered.is_none() {
-            self.fingerprints.insert_pair(term.key, term.fingerprint);
+            self.fingerprints
+                .insert_pair(term.key, term.fingerprint, update);
         }
         registered.is_none_or(|fingerprint| fingerprint == term.fingerprint)
     }
@@ -258,19 +279,24 @@ impl FieldIndex {
     }
 
     /// Updates everything except `postings`, and returns the new keys of `row`.
-    fn store_values(&mut self, row: Row, values: &FieldValues) -> Vec<Key> {
+    fn store_values(&mut self, row: Row, values: &FieldValues, update: LeafUpdate) -> Vec<Key> {
         let mut keys = Vec::new();
-        let flags = self.register_terms(values, &mut keys);
+        let flags = self.register_terms(values, &mut keys, update);
         self.set_columns(row, &keys, flags);
         keys
     }
 
     /// Replaces `keys` with those of the terms that can be indexed, and returns the flags of the row.
-    fn register_terms(&mut self, values: &FieldValues, keys: &mut Vec<Key>) -> RowFlags {
+    fn register_terms(
+        &mut self,
+        values: &FieldValues,
+        keys: &mut Vec<Key>,
+        update: LeafUpdate,
+    ) -> RowFlags {
         let terms = values
             .terms
             .iter()
-            .filter(|term| self.register_term(**term));
+            .filter(|term| self.register_term(**term, update));
         keys.clear();
         keys.extend(terms.map(|term| term.key));
         let mut flags = values.flags;

@@ -33,10 +33,11 @@ pub use entry_columns::{
     ColumnEncoder, Dictionaries, EntryBlock, EntryColumns, EntryRun, EntrySelector, EntryWord,
 };
 pub use facets::{KeyCounts, TermCount, extract_facet_values};
-pub use field_index::{FieldIndex, FieldIndexBuilder};
+pub use field_index::{FieldIndex, FieldIndexBuilder, UpdateMode};
 pub use field_order::{FieldOrder, Rank};
 pub use field_values::{FieldValues, Term, encode_value_text, encode_values, extract_values};
 pub use filter_size::{FilterSize, estimate_path_bytes};
+pub use pair_tree::{LeafUpdate, ReplacedLeaves};
 pub use possible_rows::PossibleRows;
 pub use row_test::{ROW_TEST_COST_NS, RowSource};
 pub use text_scoring::{TermFrequency, TextStatistics};

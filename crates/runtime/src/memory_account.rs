@@ -165,6 +165,8 @@ pub struct MemoryAccount {
     start_time: Instant,
     /// Since `start_time`.
     next_sample_time_ms: AtomicU64,
+    /// The available memory above a shortage, in the latest sample.
+    spare_bytes: AtomicU64,
     has_shortage: AtomicBool,
     is_exhausted: AtomicBool,
 }
@@ -200,6 +202,7 @@ impl MemoryAccount {
             consumer_bytes: Default::default(),
             start_time: Instant::now(),
             next_sample_time_ms: AtomicU64::new(0),
+            spare_bytes: AtomicU64::new(u64::MAX),
             has_shortage: AtomicBool::new(false),
             is_exhausted: AtomicBool::new(false),
         }
@@ -241,7 +244,17 @@ impl MemoryAccount {
         let shortage_bytes = MAX_SHORTAGE_BYTES.min(self.convert_to_bytes(SHORTAGE_PART_COUNT));
         (self.has_shortage).store(available_bytes < shortage_bytes, Relaxed);
         (self.is_exhausted).store(available_bytes < shortage_bytes / 2, Relaxed);
-        available_bytes.saturating_sub(shortage_bytes)
+        let spare_bytes = available_bytes.saturating_sub(shortage_bytes);
+        self.spare_bytes.store(spare_bytes, Relaxed);
+        spare_bytes
+    }
+
+    /// Returns the memory for a job of `share` that chooses its size: as much as causes no shortage in the
+    /// latest sample, but at least `share`.
+    pub fn get_job_limit_bytes(&self, share: MemoryShare) -> u64 {
+        (self.spare_bytes.load(Relaxed))
+            .max(self.get_share_bytes(share))
+            .max(MIN_CONSUMER_BYTES)
     }
 
     /// Whether the points are large and little memory is measured to be available. This covers the
@@ -254,6 +267,11 @@ impl MemoryAccount {
         self.has_shortage.load(Relaxed)
     }
 
+    /// Whether two further copies of the points would cause a shortage, in the latest sample.
+    pub fn lacks_copy_memory(&self) -> bool {
+        2 * self.get_point_bytes() > self.spare_bytes.load(Relaxed)
+    }
+
     /// Whether almost no memory is measured to be available, whatever uses it. The node then refuses new
     /// work that allocates. See `journal/decisions/memory-backstop.md`.
     pub fn is_exhausted(&self) -> bool {
@@ -262,7 +280,7 @@ impl MemoryAccount {
     }
 
     /// Whether the latest sample showed a shortage, whatever the size of the points.
-    pub(crate) fn was_memory_short(&self) -> bool {
+    pub fn was_memory_short(&self) -> bool {
         self.has_shortage.load(Relaxed)
     }
 

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{JsonPath, PathStep, Payload};
-use liveshard_payload_index::{FieldIndex, FieldValues, encode_value_text};
+use liveshard_payload_index::{FieldIndex, LeafUpdate, UpdateMode, encode_value_text};
 use liveshard_rows::Row;
+use liveshard_runtime::{MemoryAccount, Pool, Runtime, ViewPressure};
 
 use crate::{apply_cost::is_text_index, term_budget::TermBudget, view::FieldIndexes};
 
@@ -13,6 +14,7 @@ pub(crate) const POSTING_COST_NS: usize = 300;
 const PAYLOAD_BYTE_COST_NS: usize = 20;
 /// The approximate highest ratio of the memory for parsing and indexing a payload to its size.
 pub(crate) const PARSED_SIZE_FACTOR: usize = 64;
+const COPIED_FRACTION_DIVISOR: usize = 16;
 
 pub(crate) struct FieldUpdate {
     pub row: Row,
@@ -38,14 +40,14 @@ pub(crate) fn apply_field_updates(
     updates: impl IntoIterator<Item = FieldUpdate>,
     budget: &Arc<TermBudget>,
 ) {
-    apply_field_updates_with(field_indexes, updates, budget, FieldIndex::set_row_values);
+    apply_field_updates_with(field_indexes, updates, budget, UpdateMode::default());
 }
 
 pub(crate) fn apply_field_updates_with(
     field_indexes: &mut FieldIndexes,
     updates: impl IntoIterator<Item = FieldUpdate>,
     budget: &Arc<TermBudget>,
-    set_row_values: fn(&mut FieldIndex, Row, &FieldValues),
+    mode: UpdateMode,
 ) {
     if field_indexes.is_empty() {
         return;
@@ -72,9 +74,42 @@ pub(crate) fn apply_field_updates_with(
                 let values = encode_value_text(path, index.get_field_type(), text, |term_count| {
                     reservation.try_cover_terms(term_count)
                 });
-                set_row_values(index, update.row, &values);
+                index.update_row(update.row, &values, mode);
             }
         }
+    }
+}
+
+/// Returns how many leaves an update, or the merge of its patches, may copy if the node lacks memory for more.
+pub(crate) fn compute_max_copied_leaves(field_indexes: &FieldIndexes) -> usize {
+    let leaf_counts = (field_indexes.iter()).map(|(_, index)| index.estimate_leaf_count());
+    leaf_counts.sum::<usize>() / COPIED_FRACTION_DIVISOR
+}
+
+/// Selects the update of `posting_count` postings, each of which can be in another leaf. Earlier views
+/// keep the leaves that it copies.
+pub(crate) fn select_leaf_update(
+    account: &MemoryAccount,
+    field_indexes: &FieldIndexes,
+    posting_count: usize,
+) -> LeafUpdate {
+    if !account.lacks_copy_memory() {
+        return LeafUpdate::Copy;
+    }
+    match posting_count > compute_max_copied_leaves(field_indexes)
+        || account.get_view_pressure(1.0) != ViewPressure::None
+    {
+        true => LeafUpdate::Patch,
+        false => LeafUpdate::Copy,
+    }
+}
+
+/// Drops the state of the indexes from before `update`.
+pub(crate) async fn drop_indexes(runtime: &Runtime, indexes: FieldIndexes, update: LeafUpdate) {
+    match update {
+        LeafUpdate::Copy => runtime.get_reclaimer().enqueue_drop(indexes),
+        // The reclaimer has a low priority, and could lag by all steps of a write.
+        LeafUpdate::Patch => runtime.run_blocking(Pool::Apply, || drop(indexes)).await,
     }
 }
 

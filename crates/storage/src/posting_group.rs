@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liveshard_index::{EncodedVector, PostingBuffer, PostingSegment, Postings};
+use liveshard_index::{EncodedVector, PostingBuffer, PostingSegment, Postings, SegmentBuilder};
 use liveshard_payload_index::{Dictionaries, EntryBlock};
 use liveshard_rows::{Row, RowSet};
 use liveshard_runtime::{Reclaimer, Runtime};
@@ -160,6 +160,12 @@ impl PostingGroup {
         .fold((0, 0), |sums, size| {
             (sums.0 + size.0, sums.1 + size.1 as u64)
         })
+    }
+
+    /// Returns the memory that `merge_postings` allocates per row.
+    pub(crate) fn estimate_merge_bytes_per_row(&self) -> u64 {
+        let (row_count, byte_count) = self.measure_merged_postings();
+        byte_count / row_count.max(1) + SegmentBuilder::ROW_BYTES as u64
     }
 
     /// Makes searches ignore what the columns have for `row`. It must precede the publication of any

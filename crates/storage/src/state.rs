@@ -214,12 +214,14 @@ impl State {
 
     /// Installs `indexes`, which were cloned and updated under `Replica::field_index_permit`.
     /// Meanwhile, indexes can have been dropped. The permit excludes all other changes.
-    pub fn replace_field_indexes(&mut self, mut indexes: FieldIndexes) {
+    /// Returns the previous indexes, whose drop can be slow.
+    #[must_use]
+    pub fn replace_field_indexes(&mut self, mut indexes: FieldIndexes) -> FieldIndexes {
         for (path, index) in &mut self.get_view_mut().field_indexes {
             let updated = indexes.iter_mut().find(|(other, _)| other == path);
             std::mem::swap(index, &mut updated.expect("no index has been added").1);
         }
-        self.context.runtime.get_reclaimer().enqueue_drop(indexes);
+        indexes
     }
 
     pub fn can_publish_view(&self) -> bool {

@@ -4,14 +4,14 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use liveshard_model::{Payload, PointChange, Result, estimate_json_tree_bytes};
-use liveshard_payload_index::FieldIndex;
+use liveshard_payload_index::UpdateMode;
 use liveshard_runtime::{MAX_INLINE_COST_NS, WorkingReservation};
 
 use crate::{
     ReplicaStore, ShardWrite, View, WriteOutcome,
     field_updates::{
-        PARSED_SIZE_FACTOR, apply_field_updates, apply_field_updates_with,
-        estimate_indexing_cost_ns,
+        PARSED_SIZE_FACTOR, POSTING_COST_NS, apply_field_updates_with, drop_indexes,
+        estimate_indexing_cost_ns, select_leaf_update,
     },
     memtable_budget::{MemoryPressure, WriteAdmission},
     state::State,
@@ -180,7 +180,7 @@ impl ReplicaStore {
         runtime.pass_failpoint("storage.apply_step").await;
         let _permit = self.replica.field_index_permit.acquire().await;
         self.write_progress.fetch_add(1, Relaxed);
-        let (mut updates, entry_cost_ns) = {
+        let (mut updates, mode) = {
             let mut state = self.replica.state.lock();
             state.has_partial_write = true;
             let updates = state.apply_mutations(mutations, log_index);
@@ -189,18 +189,22 @@ impl ReplicaStore {
                 self.replica.urgent_work_signal.notify_one();
             }
             let cost_ns = estimate_indexing_cost_ns(&state.view.field_indexes, &updates);
+            state.entry_indexing_cost_ns += cost_ns;
+            let (account, entry_cost_ns) =
+                (runtime.get_memory_account(), state.entry_indexing_cost_ns);
+            let posting_count = entry_cost_ns / POSTING_COST_NS;
+            let mode = UpdateMode {
+                defers_removals: entry_cost_ns > MAX_EAGER_INDEXING_COST_NS,
+                leaf_update: select_leaf_update(account, &state.view.field_indexes, posting_count),
+            };
             if cost_ns <= MAX_INLINE_COST_NS {
-                apply_field_updates(&mut state.get_view_mut().field_indexes, updates, budget);
+                let indexes = &mut state.get_view_mut().field_indexes;
+                apply_field_updates_with(indexes, updates, budget, mode);
                 return;
             }
-            state.entry_indexing_cost_ns += cost_ns;
-            (updates.into_iter(), state.entry_indexing_cost_ns)
+            (updates.into_iter(), mode)
         };
         let mut indexes = self.get_applied_view().field_indexes.clone();
-        let set_row_values = match entry_cost_ns <= MAX_EAGER_INDEXING_COST_NS {
-            true => FieldIndex::set_row_values,
-            false => FieldIndex::set_row_values_lazily,
-        };
         while updates.len() > 0 {
             let (mut job_updates, mut cost_ns) = (Vec::new(), 0);
             while cost_ns < JOB_COST_NS
@@ -211,13 +215,14 @@ impl ReplicaStore {
             }
             let budget = budget.clone();
             let job = move || {
-                apply_field_updates_with(&mut indexes, job_updates, &budget, set_row_values);
+                apply_field_updates_with(&mut indexes, job_updates, &budget, mode);
                 indexes
             };
             indexes = runtime.run_apply_job(cost_ns, job).await;
             self.write_progress.fetch_add(1, Relaxed);
         }
-        self.replica.state.lock().replace_field_indexes(indexes);
+        let previous_indexes = self.replica.state.lock().replace_field_indexes(indexes);
+        drop_indexes(runtime, previous_indexes, mode.leaf_update).await;
     }
 
     pub(crate) fn get_applied_view(&self) -> Arc<View> {

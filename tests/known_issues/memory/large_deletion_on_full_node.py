@@ -1,7 +1,7 @@
 """One deletion of every tenth point ends a node whose indexed points fill its memory.
 
-The control deletes the same points in requests of 100. In some runs, the upserts or the control
-end the node too.
+The upserts that fill the node must not end it either. The control deletes the same points in
+requests of 100.
 """
 
 import random

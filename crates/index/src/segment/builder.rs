@@ -36,6 +36,9 @@ pub struct SegmentBuilder<'a> {
 }
 
 impl<'a> SegmentBuilder<'a> {
+    /// The peak memory of a builder per row, without the segment. The sort buffers half of the entries.
+    pub const ROW_BYTES: usize = size_of::<InputRow>() + 3 * size_of::<InputEntry>();
+
     pub fn with_capacity(row_count: usize) -> Self {
         Self {
             layout: None,

@@ -4,7 +4,10 @@ use liveshard_model::FieldType;
 use liveshard_rows::Row;
 
 use super::{FieldIndex, MULTIPLE_KEYS, NO_KEY, encode_cell, list_memberships};
-use crate::field_values::{FieldValues, Key, RowFlags};
+use crate::{
+    LeafUpdate,
+    field_values::{FieldValues, Key, RowFlags},
+};
 
 const MAX_PENDING_ROW_COUNT: usize = 1 << 12;
 const MIN_PENDING_PAIR_COUNT: usize = 1 << 16;
@@ -40,7 +43,9 @@ impl FieldIndexBuilder {
 
     /// Each row may be added once. Ascending rows are the fastest.
     pub fn add_row(&mut self, row: Row, values: &FieldValues) {
-        let flags = self.index.register_terms(values, &mut self.keys);
+        let flags = self
+            .index
+            .register_terms(values, &mut self.keys, LeafUpdate::Copy);
         let cell = encode_cell(&self.keys);
         if cell == MULTIPLE_KEYS {
             *self.index.key_lists.get_mut(row) = Some(self.keys[..].into());

@@ -10,6 +10,11 @@ const LEAF_KEY_BYTES: usize = size_of::<Key>() + size_of::<u16>();
 const KEY_LIST_OVERHEAD_BYTES: usize = 2 * size_of::<Arc<[Key]>>();
 
 impl FieldIndex {
+    /// The approximate number of leaves of the postings and the fingerprints.
+    pub fn estimate_leaf_count(&self) -> usize {
+        self.postings.estimate_leaf_count() + self.fingerprints.estimate_leaf_count()
+    }
+
     pub fn estimate_resident_bytes(&self, row_count: usize) -> usize {
         row_count * size_of::<Key>()
             + self.estimate_posting_bytes()

@@ -2,17 +2,14 @@
 
 use std::{mem, sync::Arc};
 
-use super::{Key, Leaf, MAX_BRANCH_LEN, MAX_LEAF_LEN, Node, PairTree};
+use super::{Key, Leaf, MAX_BRANCH_LEN, MAX_LEAF_LEN, Node, PairTree, Subtree};
 
 /// The next insertions split no node.
 const LEAF_LEN: usize = MAX_LEAF_LEN * 3 / 4;
 const BRANCH_LEN: usize = MAX_BRANCH_LEN * 3 / 4;
 
-/// A tree with its lowest pair.
-type Subtree<V> = ((Key, V), PairTree<V>);
-
 impl<V: Copy + Default + Ord> PairTree<V> {
-    /// `pairs` must be ascending and absent. The cost is linear in the size of the result.
+    /// `pairs` must be ascending and absent, and the tree must have no patches. The cost is linear in the size of the result.
     pub fn insert_sorted_pairs(&mut self, pairs: &[(Key, V)]) {
         let (mut builder, mut new_pairs) =
             (TreeBuilder::default(), pairs.iter().copied().peekable());
@@ -35,6 +32,7 @@ impl<V: Copy + Default + Ord> PairTree<V> {
                     (leaf.values[indexes].iter()).for_each(|&value| visit_pair((key, value)));
                 }
             }
+            Node::Patch(_) => unreachable!("a tree that is being built has no patches"),
             Node::Branch { children, .. } => {
                 (children.into_iter()).for_each(|child| child.consume_pairs(visit_pair));
             }
@@ -94,6 +92,7 @@ fn join_subtrees<V: Copy>(subtrees: &[Subtree<V>]) -> Subtree<V> {
     let node = Node::Branch {
         separators: subtrees[1..].iter().map(|(pair, _)| *pair).collect(),
         children: subtrees.iter().map(|(_, tree)| tree.clone()).collect(),
+        may_have_patches: false,
     };
     let tree = PairTree {
         pair_count: subtrees.iter().map(|(_, tree)| tree.pair_count).sum(),

@@ -20,9 +20,11 @@ pub(crate) fn prefetch_lookups<V: Copy + Ord>(mut lookups: Vec<(&PairTree<V>, Ke
                     prefetch_slice(&leaf.keys);
                     prefetch_slice(&leaf.offsets);
                 }
+                Node::Patch(_) => {}
                 Node::Branch {
                     separators,
                     children,
+                    ..
                 } => {
                     prefetch_slice(separators);
                     prefetch_slice(children);
@@ -34,9 +36,11 @@ pub(crate) fn prefetch_lookups<V: Copy + Ord>(mut lookups: Vec<(&PairTree<V>, Ke
             match &*tree.node {
                 Node::Leaf(leaf) if leaf.keys.len() > MAX_PREFETCHED_KEY_COUNT => {}
                 Node::Leaf(leaf) => prefetch_slice(leaf.select_values(&range)),
+                Node::Patch(_) => {}
                 Node::Branch {
                     separators,
                     children,
+                    ..
                 } => match select_children(separators, children, &range) {
                     [first, .., last] => child_lookups.extend([
                         (first, *range.start()..=Key::MAX),

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use itertools::Itertools;
 use liveshard_index::PostingSegment;
+use liveshard_index::SegmentBuilder;
 use liveshard_model::{ContentHash, JsonPath, PointId};
 use liveshard_rows::Row;
 use liveshard_runtime::FileFormat;
@@ -137,12 +138,14 @@ pub(super) struct PlannedFile {
     pub weight: u64,
 }
 
-/// Plans the tables of `view`, which differs from `previous` by `changes`.
+/// Plans the tables of `view`, which differs from `previous` by `changes`. The encoding of a new file
+/// takes about `max_encoding_bytes` at most.
 pub(super) fn plan_tables(
     view: &View,
     changes: &RowChanges,
     previous: &Checkpoint,
     max_file_rows: u64,
+    max_encoding_bytes: u64,
     rewrites: Rewrites,
 ) -> Vec<TablePlan> {
     let field_keys = view
@@ -170,6 +173,8 @@ pub(super) fn plan_tables(
         .dedup();
     keys.map(|key| {
         let files = previous.list_reusable_files(&key);
+        let max_file_rows =
+            (max_encoding_bytes / key.estimate_encoding_bytes(view, 1)).clamp(1, max_file_rows);
         match &key {
             TableKey::Field(path) if changes.built_fields.contains(path) => key.plan_table(
                 view,
@@ -322,7 +327,7 @@ impl TableKey {
                 let (row_count, byte_count) = (groups.map(PostingGroup::measure_merged_postings))
                     .max()
                     .unwrap_or_default();
-                (byte_count / row_count.max(1)) as usize
+                (byte_count / row_count.max(1)) as usize + SegmentBuilder::ROW_BYTES / 2
             }
         };
         2 * weight * unit_bytes as u64

@@ -7,7 +7,7 @@ use std::{
 };
 
 use liveshard_model::{ClusterVersion, Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
-use liveshard_runtime::{Backoff, Pool, SpacePurpose};
+use liveshard_runtime::{Backoff, MemoryShare, Pool, SpacePurpose};
 
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
@@ -190,6 +190,8 @@ async fn write_row_tables(
 ) -> Result<RowTables> {
     let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
     let max_file_rows = replica.get_options().max_row_file_rows;
+    let account = replica.get_runtime().get_memory_account();
+    let max_encoding_bytes = account.get_job_limit_bytes(MemoryShare::FileBuffers);
     let unsaved_fields = previous.list_unsaved_fields(&request.changes);
     let job = move || {
         plan_tables(
@@ -197,6 +199,7 @@ async fn write_row_tables(
             &request.changes,
             &previous,
             max_file_rows,
+            max_encoding_bytes,
             rewrites,
         )
     };

@@ -6,14 +6,14 @@ use std::{sync::Arc, time::Duration};
 
 use itertools::Itertools;
 use liveshard_model::{FieldType, JsonPath, Payload, Result};
-use liveshard_payload_index::{FieldValues, encode_value_text};
+use liveshard_payload_index::{FieldValues, UpdateMode, encode_value_text};
 use liveshard_rows::Row;
 use liveshard_runtime::Pool;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     View,
-    field_updates::find_field_text,
+    field_updates::{drop_indexes, find_field_text, select_leaf_update},
     records::ReadPriority,
     replica::Replica,
     state::State,
@@ -143,6 +143,12 @@ async fn store_fields(replica: Arc<Replica>, conversions: Vec<Conversion>) {
     let _permit = replica.field_index_permit.acquire().await;
     let view = replica.state.lock().view.clone();
     let rows = Vec::from_iter(conversions.iter().map(|conversion| conversion.row));
+    let term_counts = (conversions.iter()).map(|conversion| conversion.values.get_term_count());
+    let account = replica.get_runtime().get_memory_account();
+    let mode = UpdateMode {
+        defers_removals: false,
+        leaf_update: select_leaf_update(account, &view.field_indexes, term_counts.sum()),
+    };
     let job = move || {
         let mut indexes = view.field_indexes.clone();
         for conversion in conversions {
@@ -153,14 +159,15 @@ async fn store_fields(replica: Arc<Replica>, conversions: Vec<Conversion>) {
                 && index.get_outdated_rows().contains(conversion.row)
                 && view.payloads.get_sequence(conversion.row) == conversion.sequence
             {
-                index.set_row_values(conversion.row, &conversion.values);
+                index.update_row(conversion.row, &conversion.values, mode);
             }
         }
         indexes
     };
     let indexes = replica.get_runtime().run_blocking(Pool::Apply, job).await;
-    replica.update_state(|state| {
+    let previous_indexes = replica.update_state(|state| {
         (rows.into_iter()).for_each(|row| state.view.mark_fields_changed(row));
-        state.replace_field_indexes(indexes);
+        state.replace_field_indexes(indexes)
     });
+    drop_indexes(replica.get_runtime(), previous_indexes, mode.leaf_update).await;
 }

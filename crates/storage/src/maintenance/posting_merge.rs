@@ -55,7 +55,7 @@ async fn run_step(replica: &Arc<Replica>, kind: StepKind) -> bool {
     let _memory = (replica
         .context
         .indexing_memory
-        .reserve_bytes(input.estimate_output_bytes()))
+        .reserve_bytes(input.estimate_working_bytes()))
     .await;
     let mut output = replica.run_in_background(|| input.compute_output()).await;
     let mut max_row_count = u64::MAX;
@@ -133,7 +133,7 @@ struct StepOutput {
 }
 
 impl StepInput {
-    fn estimate_output_bytes(&self) -> u64 {
+    fn estimate_working_bytes(&self) -> u64 {
         let (group, segments) = (&self.group, &self.group.segments[..]);
         let count_rows = |segments: &[Arc<Segment>]| {
             segments.iter().map(|segment| segment.get_row_count()).sum()
@@ -149,8 +149,7 @@ impl StepInput {
             // Columns share the codes of their postings, and take one byte per row and field.
             Step::EncodeColumns => return (group.rows.len() * self.field_indexes.len()) as u64,
         };
-        let (sample_row_count, sample_bytes) = group.measure_merged_postings();
-        row_count * sample_bytes / sample_row_count.max(1)
+        row_count * group.estimate_merge_bytes_per_row()
     }
 
     fn compute_output(self) -> StepOutput {

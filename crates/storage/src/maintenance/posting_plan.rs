@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use liveshard_payload_index::EntryBlock;
+use liveshard_runtime::{MemoryAccount, MemoryShare};
 
 use crate::{
     PostingGroup, StorageOptions,
@@ -79,6 +80,9 @@ pub(super) fn plan_step(
 struct Planner<'a> {
     group: &'a PostingGroup,
     options: &'a StorageOptions,
+    account: &'a MemoryAccount,
+    /// Whether a long write keeps the published view, and so the inputs of all steps.
+    is_view_retained: bool,
     /// Each segment is more than this many times as large as all smaller ones together.
     segment_ratio: u64,
     /// The same for the base and the segments.
@@ -106,6 +110,8 @@ impl<'a> Planner<'a> {
         Self {
             group,
             options,
+            account: state.context.runtime.get_memory_account(),
+            is_view_retained: !state.can_publish_view(),
             segment_ratio,
             base_ratio,
             min_buffer_rows,
@@ -131,6 +137,10 @@ impl<'a> Planner<'a> {
             let small_rows = LEVEL_SIZE_DIVISOR * self.options.posting_buffer_rows as u64;
             max_rows = small_rows.max(max_rows / LEVEL_SIZE_DIVISOR);
         }
+        // Further segments cost searches time, but a merge that does not fit ends the process.
+        let max_bytes = self.account.get_job_limit_bytes(MemoryShare::Indexing);
+        let max_fitting_rows = max_bytes / self.group.estimate_merge_bytes_per_row();
+        max_rows = max_rows.min(max_fitting_rows);
         let buffer_rows = self.group.buffer.get_row_count() as u64;
         let new_rows = buffer_rows * u64::from(buffer_rows >= self.min_buffer_rows);
         let sizes = self.iterate_segment_sizes();
@@ -143,7 +153,10 @@ impl<'a> Planner<'a> {
         let total_rows = self.base_rows + self.segment_rows + buffer_rows + frozen_rows;
         let dead_rows = total_rows - self.group.rows.len() as u64;
         let is_merging = (self.group.base.as_ref()).is_some_and(|base| base.level_merge.is_some());
-        (dead_rows * GARBAGE_DIVISOR > total_rows && !is_merging).then_some(Step::CollectGarbage)
+        let lacks_memory = self.is_view_retained
+            && (self.iterate_segment_sizes()).any(|row_count| row_count > max_fitting_rows);
+        (dead_rows * GARBAGE_DIVISOR > total_rows && !is_merging && !lacks_memory)
+            .then_some(Step::CollectGarbage)
     }
 
     fn plan_base_step(&self) -> Option<Step> {

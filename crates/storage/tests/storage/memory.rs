@@ -1,6 +1,6 @@
 //! The memory of a node does not grow with the number of its replicas or the terms of their rows.
 
-use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{ops::Range, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
@@ -485,6 +485,47 @@ fn reindexing_frees_the_previous_postings_as_it_proceeds() {
 }
 
 #[test]
+fn merges_and_index_files_stay_within_the_available_memory() {
+    const TOTAL_BYTES: u64 = 256 << 20;
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        node.set_available_memory_bytes(TOTAL_BYTES);
+        let options = StorageOptions::default();
+        let replica = TestReplica::create_with(node.clone(), options, &create_schema()).await;
+        let (store, account) = (
+            &replica.store,
+            node.get_runtime().get_memory_account().clone(),
+        );
+        store.set_index_targets(create_targets(Some(0), &[]));
+        assert_eq!(account.get_total_bytes(), TOTAL_BYTES);
+        let (mut workload, mut log_index) = (Workload::new(1), 0);
+        let mut count_segments = async |available_bytes, batch_count| {
+            node.set_available_memory_bytes(available_bytes);
+            sleep(Duration::from_secs(2)).await;
+            assert!(!account.is_exhausted());
+            for _ in 0..batch_count {
+                log_index += 1;
+                let ids = 5_000 * log_index..5_000 * (log_index + 1);
+                let upsert = workload.generate_upsert(ids, Some(0));
+                store.apply_write(log_index, upsert).await.unwrap();
+                store.publish_view();
+                sleep(Duration::from_secs(1)).await;
+            }
+            store
+                .start_checkpoint(log_index, Bytes::new())
+                .await
+                .unwrap();
+            sleep(Duration::from_secs(60)).await;
+            store.load_view().get_statistics().segment_count / VECTOR_NAMES.len() as u64
+        };
+        // A merge of all 60,000 rows takes 12 MiB.
+        assert!(count_segments(TOTAL_BYTES / 8, 12).await > 1);
+        assert!(replica.find_files(b"LSPS").len() > VECTOR_NAMES.len());
+        assert_eq!(count_segments(TOTAL_BYTES, 1).await, 1);
+    });
+}
+
+#[test]
 fn superseded_view_is_charged_with_the_memory_that_its_drop_frees() {
     const POINT_COUNT: u64 = 40_000;
     let create_upsert = |ids: Vec<u64>, seed| {
@@ -530,6 +571,60 @@ fn superseded_view_is_charged_with_the_memory_that_its_drop_frees() {
                 "{charged_bytes} of {freed_bytes}"
             );
             assert_eq!(account.get_borrowed_bytes(), 0);
+        });
+    }
+}
+
+#[test]
+fn scattered_writes_on_a_full_node_copy_little_of_the_index_that_a_view_keeps() {
+    const POINT_COUNT: u64 = 10_000;
+    const VALUE_COUNT: u64 = 30;
+    let create_upsert = |ids: Range<u64>| {
+        let mut write = Workload::new(1).generate_upsert(ids.clone(), None);
+        let ShardWrite::Upsert(points) = &mut write else {
+            unreachable!("`generate_upsert` returns an upsert");
+        };
+        for (point, id) in points.iter_mut().zip(ids) {
+            let values = (VALUE_COUNT * id..VALUE_COUNT * (id + 1))
+                .map(|index| index.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 24);
+            point.payload = create_payload(json!({"values": Vec::from_iter(values)}));
+        }
+        write
+    };
+    let deletion = create_change((0..POINT_COUNT).step_by(20), PointChange::Delete);
+    let upsert = create_upsert(POINT_COUNT..POINT_COUNT + 500);
+    for (write, expected_count) in [(deletion, POINT_COUNT - 500), (upsert, POINT_COUNT + 500)] {
+        run_simulation(1, async |simulation| {
+            let node = simulation.add_node("a");
+            let store = &create_stores(&node, 1, 0).await[0];
+            store.set_index_targets(create_targets(None, &[("values", FieldType::Integer)]));
+            wait_for_background_work().await;
+            (store.apply_write(2, create_upsert(0..POINT_COUNT)).await).unwrap();
+            store.start_checkpoint(2, Bytes::new()).await.unwrap();
+            wait_for_background_work().await;
+            let path = "values".parse().unwrap();
+            let load_index = || store.load_view().get_field_index(&path).unwrap().clone();
+            let (view, index) = (store.load_view(), load_index());
+            let index_bytes = index.estimate_resident_bytes(POINT_COUNT as usize);
+            node.set_available_memory_bytes(MEMORY_BYTES / 2);
+            wait_for_background_work().await;
+            assert!(!node.get_runtime().get_memory_account().is_exhausted());
+
+            store.apply_write(3, write).await.unwrap();
+            store.start_checkpoint(3, Bytes::new()).await.unwrap();
+            wait_for_background_work().await;
+            drop(view);
+            let freed_bytes = -allocation_counter::measure(|| drop(index)).bytes_current;
+            assert!(
+                (1..index_bytes as i64 / 3).contains(&freed_bytes),
+                "{freed_bytes} of {index_bytes}"
+            );
+            let count_values = || load_index().iterate_term_counts().count() as u64;
+            assert!(load_index().may_have_patches());
+            assert_eq!(count_values(), VALUE_COUNT * expected_count);
+            wait_for_background_work().await;
+            assert!(!load_index().may_have_patches());
+            assert_eq!(count_values(), VALUE_COUNT * expected_count);
         });
     }
 }
