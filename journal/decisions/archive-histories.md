@@ -60,4 +60,4 @@ The random runs have neither wrong clocks nor copies of a cluster.
 - If the original is lost before it has found the fork, no backup identifies its history, and its times after the fork are refused.
 - A copy that runs alone for a minute, before the original has archived anything later, expires backups under its own retention.
 - A lost history of one segment per shard makes no gap. The writes that a restore then lacks are those of its last 8 s.
-- Below cluster version 5 there is no `resume` segment. A fork is then found only once both histories have archived a write.
+- Release 0.4.0 writes no `resume` segment. A fork is then found only once both histories have archived a write.

@@ -624,7 +624,7 @@ impl BackupStore {
         read.await.map_err(convert_error)
     }
 
-    async fn has_object(&self, prefix: &str, name: &str) -> Result<bool> {
+    pub(crate) async fn has_object(&self, prefix: &str, name: &str) -> Result<bool> {
         Ok(self
             .find_object_size(&Path::from_iter([prefix, name]))
             .await?

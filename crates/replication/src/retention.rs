@@ -73,8 +73,10 @@ impl Replication {
                     let archived_index = group.0.driver.lock().retention.archived_index;
                     group.get_status().is_stopped
                         || !group.has_applied(*index)
-                        || archived_index
-                            .is_some_and(|archive| group.has_small_archive_backlog(archive))
+                        || archived_index.is_some_and(|(index, time)| {
+                            time.elapsed() >= ARCHIVE_TIMEOUT
+                                && group.has_small_archive_backlog(index)
+                        })
                 })
             });
             let replica_ids = BTreeSet::from_iter(pinning_indexes.into_keys());
@@ -126,13 +128,12 @@ impl Group {
         self.purge_log(0);
     }
 
-    /// Whether the archive has stalled, and lacks so few entries that they are relocated. The writes of
+    /// Whether the archive lacks so few entries that they are relocated if it stalls. The writes of
     /// other groups then cause no gap in it.
-    fn has_small_archive_backlog(&self, (archived_index, time): (u64, Instant)) -> bool {
+    fn has_small_archive_backlog(&self, archived_index: u64) -> bool {
         let (wal, options) = (&self.0.context.wal, &self.0.context.options);
-        time.elapsed() >= ARCHIVE_TIMEOUT
-            && wal.get_retained_bytes(self.0.member.replica_id, archived_index)
-                <= wal.compute_relocation_quota(options.transfer_retention_bytes)
+        wal.get_retained_bytes(self.0.member.replica_id, archived_index)
+            <= wal.compute_relocation_quota(options.transfer_retention_bytes)
     }
 
     /// Purges the checkpointed entries that every member has, those beyond the retention limit, and
@@ -174,10 +175,10 @@ impl Group {
                     <= limit_bytes
             });
             let index = match driver.retention.archived_index {
-                Some(archive @ (archived_index, time))
+                Some((archived_index, time))
                     if match has_full_disk {
                         true => time.elapsed() < ARCHIVE_TIMEOUT,
-                        false => self.has_small_archive_backlog(archive),
+                        false => self.has_small_archive_backlog(archived_index),
                     } =>
                 {
                     index.min(archived_index)

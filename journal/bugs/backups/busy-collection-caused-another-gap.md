@@ -9,3 +9,6 @@
 **Cost.** A relocation frees at least twice what it writes. The WAL can exceed its budget by up to half until one is due. A disk that is low still retains entries for only 15 s.
 
 **Test.** `writes_of_another_collection_cause_no_gap_during_an_outage`.
+
+**After a restart.** An independent, model-run test lost that backlog by an orderly restart, which began the 15 s again. A backlog within its quota now stays at any age, and only its relocation waits.
+The WAL can therefore exceed its budget by 15 s of writes. The test has this case too.

@@ -127,6 +127,8 @@ pub(super) struct Span {
     pub fork_time: Option<Duration>,
     /// The last segment with commands that a replay to the requested time needs, if `window` has that time.
     pub last_id: Option<SegmentId>,
+    /// The range around the requested time in which this history was not running.
+    pub downtime: Option<RestoreWindow>,
     /// The last segment, and the chains that continue it.
     pub split: Option<(SegmentId, ChildChains)>,
 }
@@ -337,7 +339,7 @@ impl Chain {
                 false => (self.get_segment(position).end_micros, Some(position.1)),
             };
             let split_offset = split_offset.filter(|&offset| offset >= position.1);
-            let mut span = self.create_span(position.0, Duration::from_micros(end_micros));
+            let mut span = self.create_span(position.0, Duration::from_micros(end_micros), time);
             span.split = split_offset.and_then(|offset| self.find_split((position.0, offset)));
             span.last_id = (time.filter(|&time| span.window.contains_time(time)))
                 .and_then(|time| self.select_in_branch(position, time));
@@ -365,6 +367,7 @@ impl Chain {
                 branch_id: self.chain_id.0,
                 fork_time: None,
                 last_id: (time.filter(|&time| window.contains_time(time))).map(|_| last_id),
+                downtime: None,
                 split: None,
             }];
         }
@@ -382,7 +385,7 @@ impl Chain {
             if first != last && (first.1 > last.1 || !self.has_successor(first)) {
                 return Vec::new();
             }
-            let mut span = self.create_span(last.0, end_time);
+            let mut span = self.create_span(last.0, end_time, time);
             span.split = self.find_split(last);
             span.last_id = (time.filter(|&time| span.window.contains_time(time)))
                 .map(|time| self.select_ancestor(first, last, time));
@@ -397,7 +400,7 @@ impl Chain {
         }
     }
 
-    fn create_span(&self, branch_index: u32, end_time: Duration) -> Span {
+    fn create_span(&self, branch_index: u32, end_time: Duration, time: Option<Duration>) -> Span {
         let branch = &self.branches[branch_index as usize];
         Span {
             window: RestoreWindow {
@@ -407,8 +410,22 @@ impl Chain {
             branch_id: self.chain_id.0 ^ self.get_segment((branch_index, 0)).id.0,
             fork_time: (branch.parent).map(|fork| self.get_segment(fork).get_end_time()),
             last_id: None,
+            downtime: time.and_then(|time| self.find_downtime(branch_index, time)),
             split: None,
         }
+    }
+
+    fn find_downtime(&self, branch_index: u32, time: Duration) -> Option<RestoreWindow> {
+        self.iterate_branch((branch_index, 0)).find_map(|segment| {
+            let SegmentKind::Resume { start_time, .. } = self.set.get_kind(segment)? else {
+                return None;
+            };
+            let downtime = RestoreWindow {
+                start_time: segment.get_end_time(),
+                end_time: start_time,
+            };
+            Some(downtime).filter(|downtime| downtime.contains_time(time))
+        })
     }
 
     fn find_split(&self, position: Position) -> Option<(SegmentId, ChildChains)> {

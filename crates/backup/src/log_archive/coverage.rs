@@ -33,8 +33,18 @@ pub enum HistoryScope {
 pub struct ShardPath {
     pub(super) link: ChainLink,
     pub(super) last_id: SegmentId,
+    downtime: Option<RestoreWindow>,
     /// Empty unless the time follows a split.
     pub(super) children: Vec<ShardPath>,
+}
+
+impl ShardPath {
+    /// Whether the history of the shard was not running from the time of this path until `other_time`.
+    pub fn is_stopped_until(&self, other_time: Duration) -> bool {
+        (self.downtime).is_some_and(|downtime| downtime.contains_time(other_time))
+            || !self.children.is_empty()
+                && (self.children.iter()).all(|child| child.is_stopped_until(other_time))
+    }
 }
 
 /// A span, with the coverage of each child if it ends with a split.
@@ -193,6 +203,7 @@ fn select_paths(
             Some(ShardPath {
                 link: shard.link,
                 last_id,
+                downtime: span.downtime,
                 children,
             })
         })

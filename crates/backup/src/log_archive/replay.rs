@@ -142,6 +142,7 @@ impl Repository {
             link,
             last_id,
             children,
+            ..
         }: ShardPath,
         shard_count: u32,
         time: Duration,

@@ -4,7 +4,7 @@ use std::{future::ready, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream::BoxStream};
-use liveshard_model::{ArchiveId, ChainId, ChildChains, Error, Result, SegmentId};
+use liveshard_model::{ArchiveId, ChainId, ChildChains, Error, NodeId, Result, SegmentId};
 use liveshard_replication::LoggedCommand;
 use liveshard_runtime::FileFormat;
 use liveshard_shard_map::MAX_SHARD_COUNT;
@@ -30,7 +30,7 @@ pub enum SegmentKind {
     Config,
     /// It ends with the cutover of a split, has no successor, and may have a `ConfigRecord`.
     Split(ChildChains),
-    /// Since cluster version 5. It has no command, and precedes the segments of a leader that has started
+    /// Since release 0.5.0. It has no command, and precedes the segments of a leader that has started
     /// after its predecessor's end time, possibly on an old or copied disk. An empty `Commands` has the same id.
     Resume {
         /// The start of the leader's process.
@@ -142,6 +142,10 @@ impl SegmentKey {
     }
 }
 
+fn get_empty_marker_name(node_id: NodeId) -> String {
+    format!("empty-{node_id}")
+}
+
 impl BackupStore {
     /// `content` is the result of `SegmentKey::encode_commands`.
     pub async fn write_segment(&self, key: SegmentKey, content: Bytes) -> Result<()> {
@@ -165,6 +169,15 @@ impl BackupStore {
     /// Tests whether the store accepts writes, with a request that holds no memory if it hangs.
     pub async fn write_probe(&self) -> Result<()> {
         self.write_object(LOGS_PREFIX, "probe", Bytes::new()).await
+    }
+
+    /// Records that the node has found no backup. Another node that finds the record shares its store.
+    pub async fn write_empty_marker(&self, node_id: NodeId) -> Result<()> {
+        (self.write_object(LOGS_PREFIX, &get_empty_marker_name(node_id), Bytes::new())).await
+    }
+
+    pub async fn has_empty_marker(&self, node_id: NodeId) -> Result<bool> {
+        (self.has_object(LOGS_PREFIX, &get_empty_marker_name(node_id))).await
     }
 
     pub async fn delete_segment(&self, key: SegmentKey) -> Result<()> {

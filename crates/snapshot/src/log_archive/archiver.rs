@@ -192,12 +192,8 @@ impl Archiver {
             return Err(end_chain(replica.get_group(), key, cursor, cause).await);
         }
         // The disks may be old or copied, so another history may have continued the chain before this start.
-        let mut start_time =
-            Some(truncate_to_micros(now.saturating_sub(time.uptime))).filter(|&start_time| {
-                start_time > cursor.end_time
-                    && cursor.cutover.is_none()
-                    && self.server.runtime.get_cluster_version() >= ClusterVersion::V5
-            });
+        let mut start_time = Some(truncate_to_micros(now.saturating_sub(time.uptime)))
+            .filter(|&start_time| start_time > cursor.end_time && cursor.cutover.is_none());
         loop {
             // Each uploader checks the cursor after `last_index` is applied, so no entry has ended the chain.
             let request = UploadSegment {
@@ -257,7 +253,8 @@ impl Archiver {
                 _ if self.transport.get_peer_status(node_id).is_down => {
                     Err(Error::Unavailable(format!("peer {node_id} is down")))
                 }
-                Some(start_time) => {
+                // Release 0.4.0 uploads only the other kinds.
+                Some(start_time) if server.runtime.get_cluster_version() >= ClusterVersion::V5 => {
                     let request = UploadResumeSegment {
                         request,
                         start_time,
@@ -266,7 +263,7 @@ impl Archiver {
                         .await
                         .flatten()
                 }
-                None => (server.repository.call_healthy_holder(node_id, &request))
+                _ => (server.repository.call_healthy_holder(node_id, &request))
                     .await
                     .flatten(),
             };

@@ -238,7 +238,11 @@ impl Scheduler {
         let check_store = async {
             let store = repository.require_store()?;
             store.write_probe().await?;
-            Ok::<_, Error>(schedule.record.is_none() || store.has_complete_backup().await?)
+            let is_usable = schedule.record.is_none() || store.has_complete_backup().await?;
+            if is_delegate && !is_usable {
+                store.write_empty_marker(cluster.get_node_id()).await?;
+            }
+            Ok::<_, Error>(is_usable)
         };
         let store_result = check_store.await;
         if store_result == Ok(true) {
@@ -250,7 +254,7 @@ impl Scheduler {
         if is_delegate {
             return Some(Err(error));
         }
-        for node_id in node_ids {
+        for &node_id in &node_ids {
             let response = repository
                 .call_without_timeout(node_id, &RunSchedule(id))
                 .await;
@@ -260,8 +264,19 @@ impl Scheduler {
                 Err(_) => {}
             }
         }
-        // A store that is empty on all of these nodes is a new one.
-        (error != empty_error).then_some(Err(error))
+        if error != empty_error {
+            return Some(Err(error));
+        }
+        // A store that is empty on all of these nodes is a new one, unless each has its own.
+        let require_shared_store = async {
+            for node_id in node_ids {
+                if !(repository.require_store()?.has_empty_marker(node_id)).await? {
+                    return Err(error);
+                }
+            }
+            Ok(())
+        };
+        require_shared_store.await.err().map(Err)
     }
 
     /// `state` has all coverages.

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use itertools::Itertools;
-use liveshard_backup::{Coverage, Damage, Forks, HistoryScope, ScheduledBackup};
+use liveshard_backup::{Coverage, Damage, Forks, HistoryScope, ScheduledBackup, ShardPath};
 use liveshard_model::{
     ArchiveCursor, Error, MAX_CLOCK_LEAD, RestoreOptions, Result, SnapshotScope, TimeRestore,
     TimeRestoreInfo, format_unix_time,
@@ -273,6 +273,10 @@ impl Planner<'_> {
             window.start_time <= window.end_time
         });
         if windows.iter().any(|window| window.contains_time(self.time)) {
+            let is_hidden = (backups.iter().zip(&coverages)).any(|(backup, coverage)| {
+                (coverage.select_paths(self.time, HistoryScope::All))
+                    .is_some_and(|paths| self.is_superseded(backup, &paths))
+            });
             let forks = Forks::from_coverages(&coverages, now + MAX_CLOCK_LEAD);
             if let Some(fork_time) = forks.ambiguous_time.filter(|&time| time < self.time) {
                 return Err(Error::InvalidInput(self.describe_failure(&format!(
@@ -284,6 +288,11 @@ impl Planner<'_> {
             }
             if let Some(plan) = plan_in_scope(HistoryScope::All).await? {
                 return Ok(plan);
+            }
+            if is_hidden {
+                return Err(Error::InvalidInput(self.describe_failure(
+                    "the cluster has returned to disks from before that time, which no log archive covers",
+                )));
             }
         }
         let mut cause = match windows.is_empty() {
@@ -306,6 +315,15 @@ impl Planner<'_> {
         })
     }
 
+    /// Whether another archive has a backup from the same downtime of `paths` as the time. The cluster has then
+    /// returned to disks from before that archive, and their state is not that of the time.
+    fn is_superseded(&self, backup: &ScheduledBackup, paths: &[ShardPath]) -> bool {
+        self.history.backups.iter().any(|other| {
+            other.base.archive_id != backup.base.archive_id
+                && (paths.iter()).all(|path| path.is_stopped_until(other.base.time))
+        })
+    }
+
     /// Uses the last of the least damaged backups that reach `time`.
     async fn plan_from_backups(
         &self,
@@ -316,7 +334,8 @@ impl Planner<'_> {
         let (repository, time) = (&self.snapshots.repository, self.time);
         let selection = (backups.iter().zip(coverages))
             .sorted_by_key(|(backup, _)| (backup.damage, Reverse(backup.base.time)))
-            .find_map(|(backup, coverage)| Some((backup, coverage.select_paths(time, scope)?)));
+            .filter_map(|(backup, coverage)| Some((backup, coverage.select_paths(time, scope)?)))
+            .find(|(backup, paths)| !self.is_superseded(backup, paths));
         let Some((backup, paths)) = selection else {
             return Ok(None);
         };

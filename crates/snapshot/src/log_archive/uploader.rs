@@ -7,6 +7,7 @@ use liveshard_model::{ArchiveCursor, Error, GlobalShardId, Result, SegmentId, Ta
 use liveshard_replica::CommandKind;
 use liveshard_replication::LoggedCommand;
 use liveshard_runtime::{Backoff, Executor};
+use liveshard_shard_map::ShardMap;
 use liveshard_transport::{Rpc, TrafficClass};
 use liveshard_wal::WalError;
 use parking_lot::Mutex;
@@ -235,8 +236,15 @@ impl Uploader {
     /// Fails if the store is empty although the schedule has a backup, because no restore would find the segment.
     async fn require_shared_store(&self, store: &BackupStore, key: GlobalShardId) -> Result<()> {
         let cluster = &self.server.cluster;
-        let has_backup = (cluster.load_map().find_backup_schedule(key.collection_id))
-            .is_some_and(|schedule| schedule.record.is_some());
+        let has_record = |map: &ShardMap| {
+            (map.find_backup_schedule(key.collection_id))
+                .is_some_and(|schedule| schedule.record.is_some())
+        };
+        let mut has_backup = has_record(&cluster.load_map());
+        // After a restart, the cached map can precede the first backup.
+        if !has_backup && self.check_instant.lock().is_none() {
+            has_backup = has_record(&*cluster.read_linearizable_map().await?);
+        }
         // A directory can be unmounted at any time, and its listing is not billed.
         let is_checked = !store.is_directory()
             && (self.check_instant.lock())

@@ -401,7 +401,8 @@ fn clock_that_was_far_ahead_hides_no_later_write() {
 
 #[test]
 fn writes_of_another_collection_cause_no_gap_during_an_outage() {
-    for (seed, has_schedule) in [(4, false), (5, true)] {
+    for (seed, has_schedule, is_restarted) in [(4, false, false), (5, true, false), (6, true, true)]
+    {
         run_simulation(seed, async |simulation| {
             const BUDGET_BYTES: u64 = 256 << 10;
             let fixture = start_scheduled(&simulation, 3).await;
@@ -425,6 +426,15 @@ fn writes_of_another_collection_cause_no_gap_during_an_outage() {
             (stores.iter()).for_each(|store| store.set_fault(Fault::RefusedWrite, ""));
             let state = fixture.write_and_save(0..10, Write::Upsert(1)).await;
             sleep(Duration::from_secs(15)).await;
+            if is_restarted {
+                (fixture.cluster.list_hosts().iter()).for_each(Host::restart_process);
+                fixture.cluster.wait_for_convergence().await;
+                for _ in 0..100 {
+                    upsert_points(&host, "busy", 0..40).await.unwrap();
+                    sleep(Duration::from_millis(100)).await;
+                }
+                sleep(Duration::from_secs(30)).await;
+            }
             let disk = host.machine.get_disk();
             for _ in 0..600 {
                 upsert_points(&host, "busy", 0..40).await.unwrap();

@@ -172,10 +172,23 @@ fn copy_of_a_cluster_neither_changes_nor_expires_the_history_of_the_original() {
 
 #[test]
 fn time_between_a_loss_and_the_return_to_old_disks_is_a_gap() {
+    check_gap_after_return_to_old_disks(ClusterVersion::LATEST, true);
+}
+
+#[test]
+fn return_to_old_disks_of_cluster_version_4_leaves_a_gap_without_a_write() {
+    check_gap_after_return_to_old_disks(ClusterVersion::V4, false);
+}
+
+fn check_gap_after_return_to_old_disks(version: ClusterVersion, has_later_write: bool) {
     run_simulation(3, async |simulation| {
-        let fixture = start_scheduled(&simulation, 3).await;
+        let fixture = Fixture::start_with_version(&simulation, 3, 100, version).await;
         let hosts = fixture.cluster.list_hosts();
+        set_schedule(&hosts[2], Some(DAILY_POLICY)).await.unwrap();
         fixture.write_keys(0..40, Write::Upsert(1)).await;
+        if !has_later_write {
+            sleep(ARCHIVE_DELAY).await;
+        }
         hosts.iter().for_each(|host| host.machine.cut_power());
         let images = Vec::from_iter(
             hosts
@@ -192,11 +205,48 @@ fn time_between_a_loss_and_the_return_to_old_disks_is_a_gap() {
             host.machine.get_disk().restore_image(image);
             host.restart_process();
         }
-        let last_state = fixture.write_and_save(10..30, Write::Upsert(3)).await;
+        let last_state = if has_later_write {
+            fixture.write_and_save(10..30, Write::Upsert(3)).await
+        } else {
+            fixture.cluster.wait_for_convergence().await;
+            fixture.save_state().await
+        };
         sleep(ARCHIVE_DELAY).await;
         fixture.assert_gap(loss_time).await;
         assert_eq!(fixture.list_windows().await.len(), 2);
         fixture.check_restore(&lost_state).await;
+        fixture.check_restore(&last_state).await;
+    });
+}
+
+#[test]
+fn return_to_old_disks_does_not_hide_a_later_schedule() {
+    run_simulation(10, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let hosts = fixture.cluster.list_hosts();
+        sleep(ARCHIVE_DELAY).await;
+        let images = (hosts.iter()).map(|host| host.machine.get_disk().save_image());
+        let images = Vec::from_iter(images);
+        set_schedule(&hosts[0], None).await.unwrap();
+        sleep(ARCHIVE_DELAY).await;
+        let unarchived_state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+        set_schedule(&hosts[0], Some(DAILY_POLICY)).await.unwrap();
+        let lost_state = fixture.write_and_save(0..40, Write::Upsert(2)).await;
+        sleep(ARCHIVE_DELAY).await;
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        for (host, image) in hosts.iter().zip(&images) {
+            host.machine.get_disk().restore_image(image);
+            host.restart_process();
+        }
+        let last_state = fixture.write_and_save(10..30, Write::Upsert(3)).await;
+        sleep(ARCHIVE_DELAY).await;
+        for (state, cause) in [
+            (unarchived_state, "has returned to disks"),
+            (lost_state, "--source-backup"),
+        ] {
+            let error = (restore_to_time(&hosts[0], Some(state.time)).await).unwrap_err();
+            assert!(error.to_string().contains(cause), "{error}");
+        }
         fixture.check_restore(&last_state).await;
     });
 }

@@ -459,3 +459,44 @@ fn one_node_without_the_store_stops_neither_backups_nor_the_archive() {
         });
     }
 }
+
+#[test]
+fn store_that_is_unmounted_on_all_nodes_receives_no_backup() {
+    for (seed, node_count) in [(23, 3), (24, 5)] {
+        run_simulation(seed, async |simulation| {
+            let fixture = Fixture::start(&simulation, node_count, 100).await;
+            let (hosts, host) = (fixture.cluster.list_hosts(), fixture.cluster.get_host(0));
+            set_schedule(&host, Some(SHORT_POLICY)).await.unwrap();
+            for host in &hosts {
+                let store = BackupStore::new(Arc::new(InMemory::new()), STORE_URL);
+                host.update_options(|options| options.backup.store = Some(store));
+                host.restart_process();
+            }
+            fixture.cluster.wait_for_convergence().await;
+            let state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+            sleep(2 * SHORT_POLICY.interval).await;
+            for host in &hosts {
+                assert!(list_backups(host).await.is_empty());
+            }
+            fixture.connect_all_hosts().await;
+            sleep(ARCHIVE_DELAY).await;
+            fixture.check_restore(&state).await;
+        });
+    }
+}
+
+#[test]
+fn schedule_continues_in_a_new_shared_store() {
+    run_simulation(25, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        set_schedule(&fixture.cluster.get_host(0), Some(SHORT_POLICY))
+            .await
+            .unwrap();
+        for object in fixture.list_objects("").await {
+            fixture.objects.delete(&object.location).await.unwrap();
+        }
+        sleep(2 * SHORT_POLICY.interval).await;
+        let state = fixture.write_and_save(0..40, Write::Upsert(1)).await;
+        fixture.check_restore(&state).await;
+    });
+}
