@@ -13,7 +13,7 @@ The verification outlasts the request. Damage makes the replica `corrupt`, so th
 | Operation | Needs | Reason |
 | --- | --- | --- |
 | Forced removal | A verified majority | One verified survivor may lag behind the purged log of a damaged one. |
-| Deletion after a transfer that the node has seen within 60 s | A reachable majority, as before | The transfer has verified the files. |
+| Deletion within 60 s of a move or drop in which the replica has taken part | A reachable majority, as before | The transfer has verified the files. |
 | Deletion beside a local replica of the shard or of its children | A majority without known damage | The local one was copied with verification, or shares the files. |
 | Any other deletion, also of `outdated/` | That majority, and one verified replica | The retired replica has only committed writes, as the source of a move does. |
 

@@ -9,10 +9,10 @@ use std::{
 };
 
 use futures::future::join_all;
-use liveshard_cluster::{Cluster, ORPHAN_DIRECTORY, OriginFiles, move_durably};
+use liveshard_cluster::{ORPHAN_DIRECTORY, OriginFiles, move_durably};
 use liveshard_model::{GlobalShardId, MapVersion, ReplicaId, Result};
 use liveshard_runtime::{Backoff, FileFormat};
-use liveshard_shard_map::{Replica, ReplicaOrigin, ShardMap};
+use liveshard_shard_map::{Replica, ReplicaOrigin, ShardMap, TransferCause};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -41,27 +41,34 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) struct Retirement {
     /// From the last map that had the replica. Cluster version 3 stores none.
     origin: Option<ReplicaOrigin>,
-    /// When a newly received map last had a transfer of its shard. The target of a move verifies what
+    /// When a map last had a transfer in which the replica has taken part. The target of a move verifies what
     /// it copies, and a drop verifies the replicas that it keeps.
     transfer_time: Option<Instant>,
 }
 
 /// Returns once the map has retired `member`.
 pub(crate) async fn wait_for_retirement(
-    cluster: &Cluster,
+    context: &Context,
     global_shard_id: GlobalShardId,
     member: Replica,
 ) -> Retirement {
-    let mut map = cluster.load_map();
-    // The first map may be a cached one of any age.
-    let (first_version, mut retirement) = (map.version, Retirement::default());
+    let cluster = &context.cluster;
+    let (mut map, mut retirement, mut witnessed_id) =
+        (cluster.load_map(), Retirement::default(), None);
     loop {
         if let Some(origin) = map.describe_origin(global_shard_id, member) {
-            let has_transfer =
-                (map.get_shard(global_shard_id)).is_some_and(|shard| shard.transfer.is_some());
+            let transfer =
+                (map.get_shard(global_shard_id)).and_then(|shard| shard.transfer.as_ref());
+            // A returning node publishes cached and replayed maps of any age, but its replica has no leader.
+            // A paused one may still have one, but is replaced by a rebuild.
+            let has_leader = (context.find_replica(global_shard_id))
+                .is_some_and(|replica| replica.get_group().get_status().leader.is_some());
+            witnessed_id = (transfer.filter(|transfer| transfer.cause != TransferCause::Rebuild))
+                .map(|transfer| transfer.id)
+                .filter(|&id| has_leader || witnessed_id == Some(id));
             retirement = Retirement {
                 origin: Some(origin),
-                transfer_time: (has_transfer && map.version > first_version).then(Instant::now),
+                transfer_time: witnessed_id.map(|_| Instant::now()),
             };
         } else if (map.iter_preparing_founders()).all(|(.., founder)| founder != member) {
             return retirement;

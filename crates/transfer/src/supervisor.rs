@@ -69,11 +69,11 @@ impl Supervisor {
 
     /// Returns once the map has retired the replica, and nothing writes to its directories.
     pub async fn supervise_replica(mut self) {
-        let (cluster, global_shard_id, member) =
-            (self.context.cluster.clone(), self.shard.key, self.member);
+        let (context, global_shard_id, member) =
+            (self.context.clone(), self.shard.key, self.member);
         let retirement = tokio::select! {
             biased;
-            retirement = wait_for_retirement(&cluster, global_shard_id, member) => retirement,
+            retirement = wait_for_retirement(&context, global_shard_id, member) => retirement,
             never = self.maintain_replica() => match never {},
         };
         (self.context.retirements.lock()).insert(member.replica_id, retirement);

@@ -14,3 +14,8 @@ map, and it is stored if the deletion has to wait. `list_successor_shards` finds
 **Cost.** The files stay for as long as one replica takes to read its own, and for good while a record has no intact copy.
 
 **Test.** `returning_node_keeps_its_replica_until_another_one_is_verified`, with damage that no read has found, a second restart, a corrupt WAL and version 3.
+
+**A race remained.** The same script failed in 1 of 7 runs of the release candidate. A deletion needs no verification within 60 s of a map with a transfer, and any map after the first counted as recent.
+A metadata voter that replays its log publishes old maps too. That is the probable cause of that run; the test shows it by a delayed publication.
+A transfer now counts only if the replica had a leader during it, and is no rebuild. The replica that a rebuild replaces on a running node therefore waits for a verification too.
+Test: `outdated_map_with_a_transfer_permits_no_deletion`.

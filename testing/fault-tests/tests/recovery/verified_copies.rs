@@ -175,6 +175,12 @@ fn list_record_files(host: &Host) -> Vec<PathBuf> {
     paths
 }
 
+fn has_stored_files(host: &Host, paths: &[PathBuf]) -> bool {
+    let disk = host.machine.get_disk();
+    let stored_paths = ["replicas", "outdated", "orphaned"].map(|name| disk.list_files(name));
+    (paths.iter()).all(|path| (stored_paths.iter().flatten()).any(|other| other.ends_with(path)))
+}
+
 /// Returns a stopped host whose replica has been rebuilt, and the hosts of the current replicas.
 async fn rebuild_replica(
     simulation: &Simulation,
@@ -213,18 +219,8 @@ fn returning_node_keeps_its_replica_until_another_one_is_verified() {
             println!("{version:?}, has_corrupt_wal {has_corrupt_wal}");
             run_seeds(async |simulation| {
                 let (_cluster, host, holders) = rebuild_replica(&simulation, version, 4).await;
-                let disk = host.machine.get_disk();
                 let paths = list_record_files(&host);
-                let has_files = || {
-                    let stored_paths =
-                        ["replicas", "outdated", "orphaned"].map(|name| disk.list_files(name));
-                    (paths.iter()).all(|path| {
-                        stored_paths
-                            .iter()
-                            .flatten()
-                            .any(|other| other.ends_with(path))
-                    })
-                };
+                let has_files = || has_stored_files(&host, &paths);
                 (holders.iter()).for_each(|holder| corrupt_files_with_magic(holder, b"LSRECORD"));
                 if has_corrupt_wal {
                     corrupt_wal(&host);
@@ -242,6 +238,47 @@ fn returning_node_keeps_its_replica_until_another_one_is_verified() {
             });
         }
     }
+}
+
+#[test]
+fn outdated_map_with_a_transfer_permits_no_deletion() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 4, |options| {
+            options.scrub_interval = NO_SCRUB;
+        })
+        .await;
+        load_collection(&cluster, 3).await;
+        sleep(Duration::from_secs(8)).await;
+        let mut holders = cluster.list_first_shard_hosts(NAME);
+        let mut hosts = cluster.list_hosts().into_iter();
+        let target = hosts.find(|host| holders.iter().all(|holder| holder.index != host.index));
+        let (target, host) = (target.unwrap(), holders.remove(2));
+        let paths = list_record_files(&host);
+        let publication = (host.machine.get_failpoints()).hold_failpoint("cluster.publish_map");
+        let copy = (target.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        let operation = liveshard_model::ShardOperation::Move {
+            from_node_id: host.get_node_id(),
+            to_node_id: target.get_node_id(),
+        };
+        let shard_id = liveshard_model::ShardId(0);
+        let request = target
+            .run_request(async move |node| node.change_shard(NAME, shard_id, operation).await);
+        request.await.unwrap();
+        sleep(GUARANTEE_TIMEOUT).await;
+        simulation.get_network().isolate_nodes([&host.machine]);
+        drop(copy);
+        sleep(Duration::from_secs(120)).await;
+        holders.push(target);
+        (holders.iter()).for_each(|holder| corrupt_files_with_magic(holder, b"LSRECORD"));
+        // A metadata voter that replays its log also publishes the maps of past transfers.
+        drop(publication);
+        sleep(GUARANTEE_TIMEOUT).await;
+        simulation.get_network().heal_partitions();
+        sleep(Duration::from_secs(60)).await;
+        let shard = &host.load_map().unwrap().resolve_name(NAME).unwrap().shards[0].clone();
+        assert!(shard.find_member(host.get_node_id()).is_none());
+        assert!(has_stored_files(&host, &paths));
+    });
 }
 
 #[test]
