@@ -82,4 +82,7 @@ fn fill_leaves_memory_for_new_points() {
     set_point_bytes(&mut fixture, 4, 0);
     crate::operations::run_until_fill_is_queued(&mut fixture);
     assert_eq!(fixture.map.queued_transfers.len(), 3);
+    // The report of node 4 precedes all of its replicas.
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas()[&4], 3);
 }

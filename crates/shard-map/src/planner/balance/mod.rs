@@ -126,6 +126,14 @@ impl Planner<'_> {
         let mut layouts = (self.map.collections.values())
             .map(|collection| Layout::new(collection, ignores_pins))
             .collect_vec();
+        let mut reservations = BTreeMap::<_, Reservation>::new();
+        for shard in self.map.iter_shards() {
+            for replica in &shard.replicas {
+                // The replica is loading, or is newer than the node's report.
+                (reservations.entry(replica.node_id).or_default()).memory_bytes +=
+                    self.estimate_uncharged_memory(shard.key, replica.node_id);
+            }
+        }
         let mut balancer = Balancer {
             planner: *self,
             total_counts: self
@@ -133,7 +141,7 @@ impl Planner<'_> {
                 .iter_shards()
                 .flat_map(|shard| shard.list_node_ids())
                 .collect(),
-            reservations: BTreeMap::new(),
+            reservations,
             requests: Vec::new(),
         };
         for &goal in goals {
