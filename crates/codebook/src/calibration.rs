@@ -39,8 +39,8 @@ const MAX_TOLERATED_RATIO: f32 = 1.15;
 const REFERENCE_FACTOR: u32 = 4;
 
 /// As multiples of the budget of stored vectors: the budget until queries are sampled, and the largest that
-/// clients' queries can cause. A collection without writes keeps the former. Below cluster version 5, hard
-/// queries get no more lists than others, so a codebook starts with the latter.
+/// clients' queries can cause. A collection without writes keeps the former. Filters start with the latter, because
+/// the difficulty of a query says little about its matches. So do all queries below cluster version 5.
 const UNSAMPLED_FACTOR: u32 = 3;
 const MAX_SAMPLED_FACTOR: u32 = 6;
 /// The smallest multiples from cluster version 5. See `compute_min_count`.
@@ -311,12 +311,9 @@ impl Calibration {
         };
 
         let max_count = MAX_SAMPLED_FACTOR * stored_count;
-        let unsampled_count = match has_difficulty {
-            true => (UNSAMPLED_FACTOR * stored_count).max(MIN_UNSAMPLED_LIST_COUNT),
-            false => max_count,
-        };
-        let mut min_counts = [stored_count; 2];
+        let (mut unsampled_counts, mut min_counts) = ([max_count; 2], [stored_count; 2]);
         if has_difficulty {
+            unsampled_counts[0] = (UNSAMPLED_FACTOR * stored_count).max(MIN_UNSAMPLED_LIST_COUNT);
             let is_predicted = get_codebook(&manager.storage, collection, vector_name)
                 .is_some_and(|stored| !stored.get_codebook().has_varying_lengths());
             min_counts = [is_predicted, false]
@@ -336,7 +333,7 @@ impl Calibration {
                 // Another trainer may have calibrated the published budget on sampled queries.
                 let count = published_count
                     .unwrap_or(0)
-                    .clamp(unsampled_count, max_count);
+                    .clamp(unsampled_counts[index], max_count);
                 let benchmark = create_benchmark(substitutes[index].0, substitutes[index].1);
                 let counts = [published_count.unwrap_or(count)];
                 (count, benchmark.measure_curve(&counts, stored_count).await?)

@@ -37,3 +37,7 @@ A lowered budget has [its own entry](recall-after-a-lowered-budget.md).
 
 **Tests.** `first_budget_serves_hard_queries_without_a_write`, and `recall_holds_under_a_probe_budget`. `hard_queries_raise_the_budget_by_a_bounded_factor_and_only_with_a_write`
 had dropped its bound of 0.965 and its assertion that the recall rises. It has both again, beside those on the first round.
+
+**Filters start with six times the budget again.** An independent, model-run test found a regression from the lower first budget. Among 1.05 million mixed passages with the Manhattan distance, a filter on another
+category had 0.910 and 0.936 at 57 and 81 lists. Release 0.4.0 had 0.958 and 0.973 at 128. The difficulty of a query, which justified the lower budget, describes its nearest centroids and not its matches.
+Filtered searches cost up to twice the lists until 64 of them are sampled and a write follows.
