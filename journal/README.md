@@ -63,6 +63,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Interleaved placement](decisions/interleaved-placement.md)
 - [Backups of tens of terabytes](decisions/large-backups.md)
 - [Compaction, opening and checkpoints of large replicas](decisions/large-replicas.md)
+- [Patching shared leaves instead of copying them](decisions/leaf-patches.md)
 - [Filter columns in list order](decisions/list-ordered-columns.md)
 - [Sharing rounds of majority heartbeats](decisions/majority-delegation.md)
 - [Recovering without a majority](decisions/majority-loss.md)
@@ -211,6 +212,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [No backup could be deleted from a full directory store](bugs/backups/full-store-refused-deletions.md)
 - [A hung directory store prevented starts, and restores never ended](bugs/backups/hung-directory-store.md)
 - [A restore from a hung store delayed other restores](bugs/backups/hung-store-delayed-restores.md)
+- [Disk images of cluster version 4 hid a second history](bugs/backups/images-of-cluster-version-4.md)
 - [A shard upload replaced an index that was created while it ran](bugs/backups/index-created-during-upload.md)
 - [The end of a restore undid the deletion of a payload index](bugs/backups/index-deleted-during-restore.md)
 - [The first write to a restored shard logged its large filter for every batch](bugs/backups/large-filter-after-restore.md)
@@ -224,6 +226,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A long replay filled a small disk](bugs/backups/long-replay-fills-a-small-disk.md)
 - [A restore reverted a completed move](bugs/backups/moves-during-a-restore.md)
 - [After a return to disk images, the time of the loss had the images' data](bugs/backups/old-disks-hid-a-gap.md)
+- [Old disks hid a later schedule](bugs/backups/old-disks-hid-a-later-schedule.md)
 - [One node without the store stopped all scheduled backups](bugs/backups/one-node-without-the-store.md)
 - [One faulty replica failed or hung all backups and snapshots](bugs/backups/one-replica-failed-backups.md)
 - [One lost response or unreadable summary failed backups](bugs/backups/one-store-fault-failed-backups.md)
@@ -364,7 +367,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Hedges made a legal read exceed the memory limit per request](bugs/memory/hedged-read-memory.md)
 - [Idle connections ended a node far below `max_connections`](bugs/memory/idle-connection-memory.md)
 - [One write under a text index ended all replicas, and again at every start](bugs/memory/index-terms-exhausted-memory.md)
-- [A large deletion ends a full node (open)](bugs/memory/large-deletion-ends-a-full-node.md)
+- [A large deletion, or the upserts before it, ended a full node](bugs/memory/large-deletion-ends-a-full-node.md)
 - [Payload updates ended a node whose memory limit was lowered after its start](bugs/memory/lowered-memory-limit.md)
 - [The mean of large sparse vectors ended its coordinator](bugs/memory/mean-of-sparse-vectors.md)
 - [Steps with large texts ran one at a time](bugs/memory/measured-parsing-memory.md)
@@ -377,7 +380,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The points that a node had missed ended it after its return](bugs/memory/returning-node-memory.md)
 - [The send queues to slow peers were in no share](bugs/memory/send-queue-memory.md)
 - [A split by a large factor ended all nodes of its shard](bugs/memory/split-memory.md)
-- [Splits bypass the admission of replicas (open)](bugs/memory/splits-bypass-the-replica-admission.md)
+- [Splits bypassed the admission of replicas](bugs/memory/splits-bypass-the-replica-admission.md)
 - [Custom stop words made a small request end a node](bugs/memory/stop-words-in-each-condition.md)
 - [A training ended a node, and again at every start](bugs/memory/training-exhausted-memory.md)
 - [Filling a new vector name ended the node](bugs/memory/vector-backfill-memory.md)
@@ -484,6 +487,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Searches by many examples had a fixed number of candidates](bugs/search/discovery-recall.md)
 - [A filtered search returned no hits although millions of points matched](bugs/search/distant-filter-without-hits.md)
 - [A dot product search missed a point's own vector](bugs/search/dot-search-missed-own-vector.md)
+- [A filter that excluded the nearest categories had a recall of 0.92](bugs/search/excluded-categories-lowered-the-recall.md)
 - [An expired read kept running, and blocked large requests](bugs/search/expired-read-keeps-running.md)
 - [A read waited for a hung disk after its hedge had failed](bugs/search/failed-hedge.md)
 - [A result of 84 MB counted as 512 MiB](bugs/search/first-page-size.md)
@@ -586,6 +590,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A drop delayed the rebuild of its shard](bugs/transfers/drop-delayed-rebuild.md)
 - [A drop kept a replica with undetected damage](bugs/transfers/drop-kept-undetected-damage.md)
 - [A new replication factor missed the shards of a starting split](bugs/transfers/factor-update-missed-split-children.md)
+- [A fill took a small node above its limit for points](bugs/transfers/fill-exceeded-the-point-limit.md)
 - [A corrupt, full or starting replica counted as healthy](bugs/transfers/impaired-replicas-counted-as-healthy.md)
 - [A late node kept retired replicas](bugs/transfers/late-node-kept-retired-replicas.md)
 - [A lower replication factor dropped the only replica that was not draining](bugs/transfers/lower-factor-dropped-new-replica.md)

@@ -215,3 +215,37 @@ fn results_do_not_depend_on_rows_segments_or_deleted_rows() {
     });
     assert_eq!(actual, expected);
 }
+
+/// Only the first lists of a round lack matches, so its mean density is as expected.
+#[test]
+fn recall_holds_if_a_filter_excludes_only_the_nearest_rows() {
+    let random = &mut ChaCha8Rng::seed_from_u64(2);
+    let vectors = (0..VECTOR_COUNT + QUERY_COUNT).map(|_| generate_gaussian(DIMENSION, random));
+    let vectors = Vec::from_iter(vectors);
+    let dataset = Dataset::new(Distance::Euclid, vectors.clone(), QUERY_COUNT);
+    let fixture = Fixture::new(dataset, VECTOR_COUNT);
+    let mut hit_count = 0;
+    for query in &fixture.dataset.queries {
+        let compute_distance = |&id: &usize| {
+            let squares = vectors[id].iter().zip(query).map(|(a, b)| (a - b).powi(2));
+            squares.sum::<f32>().to_bits()
+        };
+        let mut ids = fixture.all_ids.clone();
+        ids.sort_by_cached_key(compute_distance);
+        let mut ids = ids.split_off(VECTOR_COUNT / 20);
+        let expected_ids = ids[..10].to_vec();
+        ids.sort_unstable();
+        let row_sets = fixture.index.to_row_sets(&ids);
+        let shards = fixture.index.list_postings(&row_sets);
+        let (list_count, round) = (96, ProbeRound::First);
+        let request = CandidateRequest {
+            effort: SearchEffort::Budgeted(100, ProbeBudget { list_count, round }),
+            ..create_request(query, 10)
+        };
+        let found = find_candidates_on_nodes(&fixture.codebook, request, &shards, 1);
+        let found_ids = fixture.index.to_ids(&found);
+        hit_count += (expected_ids.iter().filter(|id| found_ids.contains(id))).count();
+    }
+    let recall = hit_count as f32 / (10 * QUERY_COUNT) as f32;
+    assert!(recall >= 0.95, "recall@10 is {recall}");
+}

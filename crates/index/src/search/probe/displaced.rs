@@ -17,6 +17,11 @@ use crate::search::list_ranking::EXACT_PREFIX_LEN;
 /// A shortfall from fewer expected matches can be sampling noise.
 const MIN_EXPECTED_MATCH_COUNT: f32 = 50.0;
 
+/// The nearest lists hold most results. If at least this many have a smaller fraction of their expected
+/// matches, the results lie deeper than the budget assumes, however dense the later lists are.
+const MIN_NEAREST_LIST_COUNT: f32 = 8.0;
+const MIN_NEAREST_CODE_FRACTION: f32 = 0.5;
+
 /// A lazy filter that accepts a smaller fraction of its estimated matches is displaced.
 const MIN_ACCEPTED_FRACTION: f32 = 0.1;
 
@@ -106,6 +111,7 @@ impl Prober<'_, '_> {
                 scanner.filter_call_count as f32 * filter.selectivity,
                 MIN_ACCEPTED_FRACTION,
             ),
+            None if self.lacks_nearest_matches() => return true,
             None if scanner.sources.is_filtered() => (
                 self.run_reader.count_entries() as f32,
                 scanner.probe_table.probes.len() as f32 * self.get_codes_per_list(),
@@ -114,6 +120,17 @@ impl Prober<'_, '_> {
             None => return false,
         };
         expected_count >= MIN_EXPECTED_MATCH_COUNT && match_count < min_fraction * expected_count
+    }
+
+    fn lacks_nearest_matches(&self) -> bool {
+        let codes_per_list = self.get_codes_per_list();
+        let list_count =
+            ((MIN_EXPECTED_MATCH_COUNT / codes_per_list).ceil()).max(MIN_NEAREST_LIST_COUNT);
+        let counts = (0..list_count as u32).map(|index| self.run_reader.get_entry_count(index));
+        self.scanner.sources.is_filtered()
+            && list_count <= self.scanner.probe_table.probes.len() as f32
+            && (counts.sum::<u32>() as f32)
+                < MIN_NEAREST_CODE_FRACTION * list_count * codes_per_list
     }
 
     /// Whether most scanned codes are from a tier of which only some lists have probes.
