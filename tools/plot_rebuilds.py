@@ -4,19 +4,17 @@
 import argparse
 import json
 from pathlib import Path
-from typing import Any
 
 import matplotlib
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from plot_recall import COLORS
 
 # A second in which over 1% of the requests failed has an infinite p99. It is drawn at this value.
 FAILURE_MS = 20_000
 
 
-def plot_report(axes: Axes, report: dict[str, Any], operation: str) -> None:
-    system = report["options"]["deployment"]["system"]
+def plot_report(axes: Axes, report_path: Path, operation: str) -> None:
+    report = json.loads(report_path.read_text())
     before, after = report["steady"]["timeline"], report["rebuild"]["timeline"]
     axes.plot(
         [index + 0.5 for index in range(-len(before), len(after))],
@@ -24,8 +22,7 @@ def plot_report(axes: Axes, report: dict[str, Any], operation: str) -> None:
         "o-",
         markevery=[-1],
         linewidth=1.2,
-        color=COLORS[system],
-        label=None if system in axes.get_legend_handles_labels()[1] else system,
+        label=report_path.stem,
     )
 
 
@@ -35,15 +32,17 @@ def write_plot(output_path: Path, report_paths: list[Path]) -> None:
     for index, operation in enumerate(["searches", "writes"], start=1):
         axes = figure.add_subplot(1, 2, index)
         for path in report_paths:
-            plot_report(axes, json.loads(path.read_text()), operation)
+            plot_report(axes, path, operation)
         axes.axvline(0, color="black", linestyle=":")
         axes.set(title=operation.capitalize(), ylabel="p99 of each second, ms", yscale="log")
         axes.set(xlabel="Seconds since the fault; a dot marks full redundancy")
+        _, max_ms = axes.get_ylim()
         axes.set_yticks([1, 10, 100, 1000, FAILURE_MS], ["1", "10", "100", "1,000", "failed"])
+        axes.set_ylim(1, max(100, max_ms))
         axes.minorticks_off()
         axes.grid(alpha=0.3)
         axes.legend(loc="upper left")
-    figure.savefig(output_path)
+    figure.savefig(output_path, metadata={"Date": None})
 
 
 def main() -> None:
