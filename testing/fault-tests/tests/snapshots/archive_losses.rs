@@ -486,6 +486,22 @@ fn store_that_is_unmounted_on_all_nodes_receives_no_backup() {
 }
 
 #[test]
+#[should_panic(expected = "the local disk has a backup")]
+fn store_that_is_unmounted_on_the_only_node_receives_no_backup() {
+    run_simulation(26, async |simulation| {
+        let fixture = Fixture::start(&simulation, 1, 100).await;
+        let host = fixture.cluster.get_host(0);
+        set_schedule(&host, Some(SHORT_POLICY)).await.unwrap();
+        let store = BackupStore::new(Arc::new(InMemory::new()), STORE_URL);
+        host.update_options(|options| options.backup.store = Some(store));
+        host.restart_process();
+        sleep(2 * SHORT_POLICY.interval).await;
+        let backups = list_backups(&host).await;
+        assert!(backups.is_empty(), "the local disk has a backup");
+    });
+}
+
+#[test]
 fn schedule_continues_in_a_new_shared_store() {
     run_simulation(25, async |simulation| {
         let fixture = start_scheduled(&simulation, 3).await;
