@@ -520,6 +520,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The rounds of a deep page could change its first ranking](bugs/search/rounds-of-a-deep-page.md)
 - [A scanning search delayed the searches of other clients](bugs/search/scanning-search-in-batch.md)
 - [A search saw a part of an atomic write](bugs/search/search-saw-part-of-a-write.md)
+- [A dot product among the shorter vectors had a recall of 0.93](bugs/search/short-vectors-lowered-the-recall.md)
 - [A search misses a single close match beside real neighbors](bugs/search/single-close-match.md)
 - [Tokens depended on the build](bugs/search/tokens-depended-on-the-build.md)
 - [A filter without an index had a recall of 0.90 to 0.93 under a probe budget](bugs/search/unindexed-filter-recall.md)

@@ -295,11 +295,11 @@ impl Calibration {
             concurrency,
         };
         let vector_count = codebook.trained_vector_count;
+        // Clustered data needs about the fourth root of its vector count.
+        let guessed_count = (4 * MIN_LIST_COUNT).max(vector_count.isqrt().isqrt() as u32);
         let stored_count = match self.stored_list_counts {
             Some((_, latest_count)) if !is_due => latest_count,
             counts => {
-                // Clustered data needs about the fourth root of its vector count.
-                let guessed_count = (4 * MIN_LIST_COUNT).max(vector_count.isqrt().isqrt() as u32);
                 let expected_count = counts.map_or(guessed_count, |(_, latest)| latest);
                 // No codebook has more lists than this.
                 let range = (MIN_LIST_COUNT, vector_count.min(1 << 24) as u32);
@@ -310,14 +310,21 @@ impl Calibration {
             }
         };
 
-        let max_count = MAX_SAMPLED_FACTOR * stored_count;
-        let (mut unsampled_counts, mut min_counts) = ([max_count; 2], [stored_count; 2]);
+        let has_varying_lengths = get_codebook(&manager.storage, collection, vector_name)
+            .map(|stored| stored.get_codebook().has_varying_lengths());
+        // Every search finds the longest vectors, which says little about a filter that excludes them.
+        let filtered_count = match has_difficulty && has_varying_lengths == Some(true) {
+            true => stored_count.max(guessed_count),
+            false => stored_count,
+        };
+        let max_counts = [stored_count, filtered_count].map(|count| MAX_SAMPLED_FACTOR * count);
+        let (mut unsampled_counts, mut min_counts) = (max_counts, [stored_count; 2]);
         if has_difficulty {
             unsampled_counts[0] = (UNSAMPLED_FACTOR * stored_count).max(MIN_UNSAMPLED_LIST_COUNT);
-            let is_predicted = get_codebook(&manager.storage, collection, vector_name)
-                .is_some_and(|stored| !stored.get_codebook().has_varying_lengths());
-            min_counts = [is_predicted, false]
-                .map(|is_predicted| compute_min_count(stored_count, is_predicted));
+            min_counts = [
+                compute_min_count(stored_count, has_varying_lengths == Some(false)),
+                compute_min_count(filtered_count, false),
+            ];
         }
         let stored_queries = &stored_queries[..stored_queries.len().min(MIN_QUERY_COUNT)];
         let filtered_queries = match self.queries[1].len() < MIN_QUERY_COUNT {
@@ -333,13 +340,13 @@ impl Calibration {
                 // Another trainer may have calibrated the published budget on sampled queries.
                 let count = published_count
                     .unwrap_or(0)
-                    .clamp(unsampled_counts[index], max_count);
+                    .clamp(unsampled_counts[index], max_counts[index]);
                 let benchmark = create_benchmark(substitutes[index].0, substitutes[index].1);
                 let counts = [published_count.unwrap_or(count)];
                 (count, benchmark.measure_curve(&counts, stored_count).await?)
             } else {
                 let benchmark = create_benchmark(queries.make_contiguous(), 0);
-                let range = (min_counts[index], max_count);
+                let range = (min_counts[index], max_counts[index]);
                 (benchmark.find_list_count(stored_count, range, published_count)).await?
             };
             let recall = curve.get_recall(published_count.unwrap_or(list_counts[index]));

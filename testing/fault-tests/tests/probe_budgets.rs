@@ -58,14 +58,18 @@ async fn upsert_points(cluster: &TestCluster, ids: Range<u64>) {
     write_points(cluster, WriteRequest::Upsert(points.collect())).await;
 }
 
-async fn start_cluster(simulation: &Simulation, version: ClusterVersion) -> TestCluster {
+async fn start_empty_cluster(
+    simulation: &Simulation,
+    version: ClusterVersion,
+    distance: Distance,
+) -> TestCluster {
     let cluster = TestCluster::start_with_options(simulation, 3, move |options| {
         options.storage = StorageOptions::default();
         options.cluster.max_cluster_version = version;
         options.codebooks.min_budgeted_vector_count = POINT_COUNT;
     });
     let cluster = cluster.await;
-    let params = VectorParams::from_dense(DIMENSION, Distance::Cosine);
+    let params = VectorParams::from_dense(DIMENSION, distance);
     let creation = cluster.retry_request(|node| async move {
         let request = CreateCollection {
             vectors: [(VectorName::new(), params)].into(),
@@ -74,6 +78,11 @@ async fn start_cluster(simulation: &Simulation, version: ClusterVersion) -> Test
         node.create_collection(COLLECTION, request).await
     });
     creation.await;
+    cluster
+}
+
+async fn start_cluster(simulation: &Simulation, version: ClusterVersion) -> TestCluster {
+    let cluster = start_empty_cluster(simulation, version, Distance::Cosine).await;
     for start in (0..POINT_COUNT).step_by(500) {
         upsert_points(&cluster, start..start + 500).await;
     }
@@ -222,6 +231,38 @@ fn first_budget_serves_hard_queries_without_a_write() {
             assert!(recall >= 0.965, "recall@10 is {recall}");
         });
     }
+}
+
+#[test]
+fn long_vectors_do_not_lower_the_first_budget_of_filters() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_empty_cluster(&simulation, ClusterVersion::LATEST, Distance::Dot).await;
+        for start in (0..POINT_COUNT).step_by(500) {
+            let points = (start..start + 500).map(|id| {
+                let length = if id % 97 == 0 {
+                    8.0
+                } else {
+                    1.0 + (id % 7) as f32 / 7.0
+                };
+                let vector = generate_vector(id)
+                    .iter()
+                    .map(|value| length * value)
+                    .collect();
+                Point {
+                    id: PointId::Integer(id),
+                    vectors: [(VectorName::new(), vector)].into(),
+                    payload: Payload::default(),
+                }
+            });
+            write_points(&cluster, WriteRequest::Upsert(points.collect())).await;
+        }
+        wait_until_green(&cluster).await;
+        let [unfiltered_count, filtered_count] = get_budgets(&cluster).unwrap().list_counts;
+        assert!(
+            unfiltered_count < 96 && filtered_count >= 192,
+            "the budgets are {unfiltered_count} and {filtered_count}"
+        );
+    });
 }
 
 #[test]
