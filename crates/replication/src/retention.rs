@@ -74,7 +74,9 @@ impl Replication {
                     group.get_status().is_stopped
                         || !group.has_applied(*index)
                         || archived_index.is_some_and(|(index, time)| {
-                            time.elapsed() >= ARCHIVE_TIMEOUT
+                            let max_bytes = self.0.context.options.transfer_retention_bytes;
+                            (time.elapsed() >= ARCHIVE_TIMEOUT
+                                || wal.find_index_over_budget(replica_id, max_bytes) > Some(index))
                                 && group.has_small_archive_backlog(index)
                         })
                 })
@@ -128,7 +130,7 @@ impl Group {
         self.purge_log(0);
     }
 
-    /// Whether the archive lacks so few entries that they are relocated if it stalls. The writes of
+    /// Whether the archive lacks so few entries that they are relocated if it stalls or exceeds the budget. The writes of
     /// other groups then cause no gap in it.
     fn has_small_archive_backlog(&self, archived_index: u64) -> bool {
         let (wal, options) = (&self.0.context.wal, &self.0.context.options);

@@ -10,5 +10,6 @@
 
 **Test.** `writes_of_another_collection_cause_no_gap_during_an_outage`.
 
-**After a restart.** An independent, model-run test lost that backlog by an orderly restart, which began the 15 s again. A backlog within its quota now stays at any age, and only its relocation waits.
-The WAL can therefore exceed its budget by 15 s of writes. The test has this case too.
+**After a restart.** An independent, model-run test lost that backlog by an orderly restart, which began the 15 s again. A backlog within its quota now stays at any age.
+At first its relocation still waited, so the WAL exceeded its budget by 15 s of writes. A second test then got 507 for 21 of 1,575 writes on disks of 600 MB. A backlog beyond the budget is now relocated at once.
+The test has both cases.

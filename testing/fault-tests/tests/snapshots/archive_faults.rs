@@ -429,15 +429,12 @@ fn writes_of_another_collection_cause_no_gap_during_an_outage() {
             if is_restarted {
                 (fixture.cluster.list_hosts().iter()).for_each(Host::restart_process);
                 fixture.cluster.wait_for_convergence().await;
-                for _ in 0..100 {
-                    upsert_points(&host, "busy", 0..40).await.unwrap();
-                    sleep(Duration::from_millis(100)).await;
-                }
-                sleep(Duration::from_secs(30)).await;
             }
             let disk = host.machine.get_disk();
-            for _ in 0..600 {
-                upsert_points(&host, "busy", 0..40).await.unwrap();
+            // After the restart, 15 s of writes exceed the bound.
+            let (write_count, point_count) = if is_restarted { (200, 160) } else { (600, 40) };
+            for _ in 0..write_count {
+                upsert_points(&host, "busy", 0..point_count).await.unwrap();
                 sleep(Duration::from_millis(100)).await;
                 let files = disk.list_files("wal").into_iter();
                 let wal_bytes: usize =

@@ -220,6 +220,30 @@ fn check_gap_after_return_to_old_disks(version: ClusterVersion, has_later_write:
 }
 
 #[test]
+#[should_panic(expected = "got Ok(TimeRestoreInfo")]
+fn loss_after_one_segment_leaves_a_gap() {
+    run_simulation(11, async |simulation| {
+        let fixture = start_scheduled(&simulation, 3).await;
+        let hosts = fixture.cluster.list_hosts();
+        sleep(ARCHIVE_DELAY).await;
+        let images = (hosts.iter()).map(|host| host.machine.get_disk().save_image());
+        let images = Vec::from_iter(images);
+        fixture.write_keys(0..40, Write::Upsert(1)).await;
+        sleep(Duration::from_secs(4)).await;
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        let loss_time = fixture.cluster.get_unix_time();
+        sleep(ARCHIVE_DELAY).await;
+        for (host, image) in hosts.iter().zip(&images) {
+            host.machine.get_disk().restore_image(image);
+            host.restart_process();
+        }
+        fixture.write_keys(10..30, Write::Upsert(2)).await;
+        sleep(ARCHIVE_DELAY).await;
+        fixture.assert_gap(loss_time).await;
+    });
+}
+
+#[test]
 fn return_to_old_disks_does_not_hide_a_later_schedule() {
     run_simulation(10, async |simulation| {
         let fixture = start_scheduled(&simulation, 3).await;
