@@ -367,7 +367,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [Hedges made a legal read exceed the memory limit per request](bugs/memory/hedged-read-memory.md)
 - [Idle connections ended a node far below `max_connections`](bugs/memory/idle-connection-memory.md)
 - [One write under a text index ended all replicas, and again at every start](bugs/memory/index-terms-exhausted-memory.md)
-- [A large deletion, or the upserts before it, ended a full node](bugs/memory/large-deletion-ends-a-full-node.md)
+- [A large deletion, or the upserts before it, ended a full node (open in part)](bugs/memory/large-deletion-ends-a-full-node.md)
 - [Payload updates ended a node whose memory limit was lowered after its start](bugs/memory/lowered-memory-limit.md)
 - [The mean of large sparse vectors ended its coordinator](bugs/memory/mean-of-sparse-vectors.md)
 - [Steps with large texts ran one at a time](bugs/memory/measured-parsing-memory.md)

@@ -1,4 +1,4 @@
-# A large deletion, or the upserts before it, ended a full node
+# A large deletion, or the upserts before it, ended a full node (open in part)
 
 **Found by** an independent, model-run test on real processes.
 
@@ -32,3 +32,8 @@ fix of the reclaimer's lag.
 
 **Tests.** `scattered_writes_on_a_full_node_copy_little_of_the_index_that_a_view_keeps`, `merges_and_index_files_stay_within_the_available_memory`,
 `patched_snapshots_match_reference_set` and `memory/large_deletion_on_full_node.py`. The end of a measurement and the postponed garbage have no test of their own.
+
+**Still open.** An independent, model-run test of the fix ended full nodes with five indexes by a deletion of a tenth of the points, after updates and beside two readers: 2 of 2 runs at 256 MiB and at 384 MiB,
+and 1 of 1 at 512 MiB. Up to five restarts in a row died in the replay. Requests of up to 1,000 points did not, and its 24,681 checked reads were right. The unfixed build died earlier.
+The cause was not profiled; the suspects are the arrays that a scattered write still copies, and the replay. No further fix was tried.
+`memory/large_update_and_deletion_on_full_node.py` showed it in 3 of 3 runs. Without its readers and its repeated rounds, it did not.
