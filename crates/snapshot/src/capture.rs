@@ -245,6 +245,7 @@ pub(crate) async fn link_checkpoint(
     let replica = wait_for_current_replica(&server, global_shard_id).await?;
     check_schema(&server.cluster.load_map(), &replica)?;
     {
+        let _claim = replica.get_store().claim_flushes();
         let mut creation = pin!(replica.get_group().create_checkpoint());
         loop {
             match timeout(FULL_DISK_TIMEOUT, &mut creation).await {

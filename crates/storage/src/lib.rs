@@ -56,6 +56,7 @@ pub use memtable_budget::WriteAdmission;
 pub use options::StorageOptions;
 pub use posting_group::PostingGroup;
 pub use record_repair::{RecordDescriptor, RecordOwner};
+pub use replica::FlushClaim;
 pub use store::ReplicaStore;
 pub use vector_column::{StoredVector, VectorColumn};
 pub use view::{IndexTargets, View};

@@ -31,6 +31,17 @@ pub(crate) struct Replica {
     pub urgent_work_signal: Notify,
     /// See `ReplicaStore::set_replaying`.
     pub is_replaying: AtomicBool,
+    pub flush_claim: FlushClaim,
+}
+
+/// While one exists, the flushes of its replica leave no headroom on the disk.
+#[derive(Clone, Default)]
+pub struct FlushClaim(Arc<()>);
+
+impl FlushClaim {
+    pub(crate) fn is_held(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 impl Replica {
@@ -46,6 +57,7 @@ impl Replica {
             work_signal: Notify::new(),
             urgent_work_signal: Notify::new(),
             is_replaying: false.into(),
+            flush_claim: FlushClaim::default(),
         })
     }
 

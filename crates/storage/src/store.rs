@@ -101,6 +101,11 @@ impl ReplicaStore {
         self.write_progress.clone()
     }
 
+    /// Reports that a copy of this replica awaits a checkpoint. A move frees more space than its flush takes.
+    pub fn claim_flushes(&self) -> crate::FlushClaim {
+        self.replica.flush_claim.clone()
+    }
+
     pub fn load_view(&self) -> Arc<View> {
         self.replica.published_view.load_full()
     }

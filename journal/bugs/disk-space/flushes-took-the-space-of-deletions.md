@@ -24,3 +24,7 @@ A 507 at once: the WAL of a nearly full disk is often full for a moment.
 A second script, which fills all disks three times and so also takes the released reserve, still ends that way.
 
 **Test.** `deletions_get_the_last_disk_space_and_then_name_the_full_disks` fails without either part.
+
+**A regression.** An independent, model-run test of this fix could no longer drain only replicas from a disk that another program had filled: 0 bytes after 25 s, against 0.5 s for the whole drain.
+The headroom refused the flush of the move's checkpoint. It now does not apply to a replica whose checkpoint a transfer or a backup awaits.
+An exception for the whole node failed the test, since all replicas then flushed at once. A drain still stalls if that program also takes the released reserve, which release 0.4.0 used first. Test: `only_replicas_move_off_a_disk_that_fits_one_flush_at_a_time`.

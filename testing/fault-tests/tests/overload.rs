@@ -500,6 +500,58 @@ fn deletions_get_the_last_disk_space_and_then_name_the_full_disks() {
     }
 }
 
+#[test]
+fn only_replicas_move_off_a_disk_that_fits_one_flush_at_a_time() {
+    const SHARD_COUNT: u32 = 16;
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 2, |options| {
+            options.storage = StorageOptions::default();
+            options.wal = Default::default();
+            options.wal.max_file_bytes = options.wal.min_file_bytes;
+        })
+        .await;
+        let (host, target) = (cluster.get_host(0), cluster.get_host(1));
+        let request = create_collection_request(SHARD_COUNT, 1);
+        (host.run_request(async |node| node.create_collection(NAME, request).await))
+            .await
+            .unwrap();
+        cluster.wait_for_convergence().await;
+        let object = JsonObject::from_iter([("text".into(), "x".repeat(20_000).into())]);
+        let points = (0..800).map(|key| Point {
+            payload: Payload::from_object(&object),
+            ..create_point(key, 0)
+        });
+        let request = WriteRequest::Upsert(points.collect());
+        (host.run_request(async |node| node.write_points(NAME, request).await))
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let disk = host.machine.get_disk();
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        sleep(Duration::from_secs(20)).await;
+
+        let (from_node_id, to_node_id) = (host.get_node_id(), target.get_node_id());
+        let find_shard_id = || {
+            let collection = cluster.get_collection(NAME);
+            let mut shards = collection.shards.iter();
+            let shard = shards.find(|shard| shard.find_replica(from_node_id).is_some());
+            shard.map(|shard| shard.key.shard_id)
+        };
+        let shard_id = find_shard_id().unwrap();
+        let operation = ShardOperation::Move {
+            from_node_id,
+            to_node_id,
+        };
+        (target.run_request(async move |node| node.change_shard(NAME, shard_id, operation).await))
+            .await
+            .unwrap();
+        wait_until(Duration::from_secs(120), || {
+            find_shard_id() != Some(shard_id)
+        })
+        .await;
+    });
+}
+
 /// The latency of an idle shard is no backlog, so it must not shrink the window.
 #[test]
 fn high_network_latency_causes_no_refusals() {

@@ -44,7 +44,7 @@ async fn flush_oldest_buffer(replica: &Arc<Replica>, log_number: usize) -> Resul
     if !sealed.flushed_sequences.is_empty() {
         let headroom_bytes = replica.context.flush_headroom_bytes.load(Relaxed);
         let mut _space = None;
-        if headroom_bytes > 0 {
+        if headroom_bytes > 0 && !replica.flush_claim.is_held() {
             let (runtime, byte_count) = (replica.get_runtime(), sealed.buffer.size_bytes);
             let purpose = SpacePurpose::Replacement;
             _space = Some(

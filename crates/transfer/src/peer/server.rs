@@ -134,6 +134,7 @@ impl Server {
             .runtime
             .pass_failpoint("transfer.create_checkpoint")
             .await;
+        let _claim = replica.get_store().claim_flushes();
         let mut creation = pin!(group.create_checkpoint());
         loop {
             match timeout(FULL_DISK_TIMEOUT, &mut creation).await {
