@@ -240,6 +240,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The removal of a drained node destroyed snapshots](bugs/backups/removal-destroyed-snapshots.md)
 - [A restarted node adopted the one wrong clock of three](bugs/backups/restarted-node-adopts-wrong-clock.md)
 - [A shard restore after a recovery from a survivor restored nothing](bugs/backups/restore-after-survivor-recovery.md)
+- [A restore that began during a drain blocks the replacement of a disk (open)](bugs/backups/restore-blocks-a-replacing-join.md)
 - [`liveshard restore` failed during a metadata outage, although the restore completed](bugs/backups/restore-command-during-outage.md)
 - [A restore was reported as complete before it could be read](bugs/backups/restore-completion.md)
 - [The indexes of a restore were separate from its completion](bugs/backups/restore-config-atomicity.md)

@@ -12,6 +12,6 @@ images made `latest` from the store alone return the images' data.
 | A `resume` segment at the rise | An idle original beside an upgraded copy would then restore the copy's data. |
 | A refusal of each idle leaf beside a committed sibling | An idle original could no longer restore its own times beside a copy. |
 
-**What remains.** If release 0.4.0 itself runs on the images, the archive is that of an idle original beside a copy. `backups/old_release_on_images_restores_other_time` shows it.
+**What remains.** If release 0.4.0 itself runs on the images, then until this release restarts their leaders, the archive is that of an idle original beside a copy. `backups/old_release_on_images_restores_other_time` shows it.
 
 **Test.** `return_to_old_disks_of_cluster_version_4_leaves_a_gap_without_a_write`.

@@ -45,9 +45,8 @@ def check_promise(cluster: Cluster, is_control: bool) -> str | None:
     node.start_process(binary=old_binary)
     node.wait_until_ready()
     time.sleep(ARCHIVE_DELAY_SECONDS)
-    node.stop_process(signal.SIGTERM)
-    start_current_release()
-    time.sleep(ARCHIVE_DELAY_SECONDS)
+    cluster.stop_nodes()
+    (node,) = cluster.start_nodes(1, store_argument)
     restore = node.run_command("restore", "products", "restored", f"--to-time={restore_time}")
     if restore.exit_status == 0 and (point_count := node.count_points("restored")) != 200:
         return f"the restore has {point_count} points, expected 200 or a refusal"
