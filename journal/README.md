@@ -95,6 +95,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A probe budget for the whole collection](decisions/probe-budget.md)
 - [A plan per query, and no work per row or list](decisions/probe-plans.md)
 - [Huge pages for the program text](decisions/program-text.md)
+- [The promise check of release 0.5.0](decisions/promise-check-of-0.5.0.md)
 - [Independent check of the promises](decisions/promise-check.md)
 - [Converting two protocols into one model](decisions/protocol-conversion.md)
 - [Publishing shard maps and tables: RCU, epochs or reference counts](decisions/publishing-shard-tables.md)
