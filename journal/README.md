@@ -567,6 +567,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The linearizability check did not finish](bugs/tests/checker-did-not-finish.md)
 - [The simulation excused exits and endless requests](bugs/tests/excused-exits-and-hangs.md)
 - [Expected failures were bound to seeds](bugs/tests/expected-failures-were-bound-to-seeds.md)
+- [Failing seeds of the candidate for release 0.5.0](bugs/tests/failing-seeds-of-release-0-5-0.md)
 - [The simulated flood blocked the load that its cleanup awaited](bugs/tests/flood-blocked-the-training-load.md)
 - [The G7 checker accepted any error](bugs/tests/g7-checker-accepted-any-error.md)
 - [The G7 checker judged a write by an outdated map](bugs/tests/g7-checker-used-an-outdated-map.md)

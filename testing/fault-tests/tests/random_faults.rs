@@ -102,3 +102,10 @@ fn guarantees_hold_for_combined_features_on_the_search_path_of_large_clusters() 
     }
     panic!("none of {MAX_COMBINED_SEED_COUNT} seeds reached {missing_paths:?}");
 }
+
+/// One voter lacks the memory to install a checkpoint, and the disk of a second one is rolled back.
+#[test]
+#[should_panic(expected = "Shard 0 of collection `flooded` did not commit an entry")]
+fn shard_commits_after_a_disk_loss_beside_a_voter_without_memory_for_its_checkpoint() {
+    run_random_faults(3374);
+}
