@@ -34,6 +34,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [A review of consensus, reads and old disks](decisions/consensus-review.md)
 - [The packets that are no part of a search](decisions/control-packets.md)
 - [Repairing corrupt files](decisions/corruption-repair.md)
+- [What the changes of 0.5.0 cost beside 0.4.0](decisions/cost-of-the-fixes.md)
 - [Model-checking the cutover](decisions/cutover-model.md)
 - [Datatypes and multi-vectors](decisions/datatypes-and-multi-vectors.md)
 - [Reads pass a long write](decisions/deferred-commands.md)
@@ -44,6 +45,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [One disk cost model](decisions/disk-cost-model.md)
 - [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
 - [Searches whose filter excludes the neighborhood of the query](decisions/displaced-searches.md)
+- [Figures that the manual gave before 0.5.0](decisions/earlier-figures.md)
 - [Rebuild figures of earlier releases](decisions/earlier-rebuild-figures.md)
 - [Extensible formats for shard data](decisions/extensible-data-formats.md)
 - [Defects found by the scripted fault tests](decisions/failure-catalog.md)
