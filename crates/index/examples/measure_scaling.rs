@@ -1,5 +1,5 @@
-//! Measures the time, recall and memory of the index against its size, and prints CSV for
-//! `tools/plot_scaling.py`. Vectors are generated from their ids on demand, so only codes use memory.
+//! Measures the time, recall and memory of the index against its size, and prints CSV.
+//! Vectors are generated from their ids on demand, so only codes use memory.
 //!
 //! `cargo run --release -p liveshard-index --example measure_scaling -- --help`
 

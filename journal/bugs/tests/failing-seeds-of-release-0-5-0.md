@@ -1,6 +1,6 @@
 # Failing seeds of the candidate for release 0.5.0
 
-**Found by** a sweep of the random simulation on e9340e40. Four of seeds 0 to 6,999 and 3,000,000 to 3,001,499 failed.
+**Found by** a sweep of the random simulation on e9340e40. Four of seeds 0 to 7,999 and 3,000,000 to 3,001,499 failed.
 No checker reported a lost write. Nothing was fixed, because the code was frozen, and no checker was changed.
 
 | Seed | Symptom | Cause | Class |
