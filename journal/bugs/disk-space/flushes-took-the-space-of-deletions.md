@@ -28,3 +28,6 @@ A second script, which fills all disks three times and so also takes the release
 **A regression.** An independent, model-run test of this fix could no longer drain only replicas from a disk that another program had filled: 0 bytes after 25 s, against 0.5 s for the whole drain.
 The headroom refused the flush of the move's checkpoint. It now does not apply to a replica whose checkpoint a transfer or a backup awaits.
 An exception for the whole node failed the test, since all replicas then flushed at once. A drain still stalls if that program also takes the released reserve, which release 0.4.0 used first. Test: `only_replicas_move_off_a_disk_that_fits_one_flush_at_a_time`.
+
+**Open.** The exception for backups was a mistake, since a backup that fails frees nothing. In a later independent test, deletions then got 507 after about 58 requests instead of 500; on release 0.4.0, none succeeded.
+Removing `claim_flushes` from `link_checkpoint` should fix it. That was not tried, and no test shows it.
